@@ -130,12 +130,12 @@ test-together: test-tools
 
 # Every kind of work, input and output together, each through a death. It takes hours.
 test-matrix: test-tools
-	WHOLE_MATRIX=1 $(PYTEST) --numprocesses $(TEST_PROCESSES) tests/net/test_matrix.py
+	WHOLE_MATRIX=1 $(PYTEST) --numprocesses $(TEST_PROCESSES) tests/interception/test_matrix.py
 
 # What must pass before a change to the worker is merged, with the programs in tests/bugs for its area.
 test-worker: build .venv/dev-tools system-tools
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m "not alone" \
-		tests/recovery tests/net tests/test_crashes.py tests/test_training.py
+		tests/recovery tests/interception tests/test_crashes.py tests/test_training.py
 
 test-heavy: test-tools
 	$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) + 3) / 4 ))) --durations 10 -m heavy

@@ -1,9 +1,9 @@
-"""What a cut costs inside a real worker, at the end of each call.
+"""What an output snapshot costs inside a real worker, at the end of each call.
 
     python -m benchmarks.cuts                    # each subject, by faults and by comparing everything
     python -m benchmarks.cuts counter cartpole
 
-It prints a line of JSON for each, with medians. The deltas are dropped, so the engine's own cuts are not involved.
+It prints a line of JSON for each, with medians. The deltas are dropped, so the engine's own snapshots are not involved.
 """
 
 import argparse
@@ -26,7 +26,7 @@ from upwell import _native
 from upwell._core import procfs
 from upwell._worker.checkpoint.image.headers import exclusions
 
-WARM_CUTS, CUTS = 200, 600
+WARM_SNAPSHOTS, SNAPSHOTS = 200, 600
 FIGURES = "size", "compared_pages", "changed_pages", "pause_s", "stopping_s", "survey_s", "pages_s"
 ROW = f"{len(FIGURES) + 1}d"
 
@@ -119,20 +119,20 @@ SUBJECTS: dict[str, Callable[[], Step]] = {
 
 
 class Measured:
-    def __init__(self, subject: str, compares_all: bool, cuts: int) -> None:
-        # No cut holds the figures, since their mapping is named as the store's are.
-        os.ftruncate(rows := _native.memory_file("upwell-figures"), struct.calcsize(ROW) * cuts)
+    def __init__(self, subject: str, compares_all: bool, count: int) -> None:
+        # No output snapshot holds the figures, since their mapping is named as the store's are.
+        os.ftruncate(rows := _native.memory_file("upwell-figures"), struct.calcsize(ROW) * count)
         self._rows = mmap.mmap(rows, 0)
         self._engines = [number for number in procfs.descriptors() if os.path.lexists(procfs.link_to(number))]
         self._options: dict[str, Any] = {}
-        self._step, self._cutter = SUBJECTS[subject](), _native.Cutter(compares_all=compares_all)
+        self._step, self._output_snapshotter = SUBJECTS[subject](), _native.OutputSnapshotter(compares_all=compares_all)
 
     def begin(self) -> None:
         with upwell.unrecorded(saves=False), tempfile.TemporaryFile() as image:
             writer = _native.capture_image(image.fileno(), **self._find_options())
             assert isinstance(writer, _native.ImageWriter)
             index = writer.wait().index
-        self._cutter.begin([index])
+        self._output_snapshotter.begin([index])
 
     def _find_options(self) -> dict[str, Any]:
         self._options = exclusions(self._engines)
@@ -143,9 +143,9 @@ class Measured:
         with upwell.unrecorded(saves=False):
             began_s = time.perf_counter()
             try:
-                delta = self._cutter.cut(**self._options)
+                delta = self._output_snapshotter.take(**self._options)
             except _native.SnapshotDeclined:
-                delta = self._cutter.cut(**self._find_options())
+                delta = self._output_snapshotter.take(**self._find_options())
             self._rows.write(
                 struct.pack(ROW, *(getattr(delta, name) for name in FIGURES), time.perf_counter() - began_s)
             )
@@ -156,10 +156,10 @@ class Measured:
 
 
 def measure(subject: str, compares_all: bool) -> dict[str, object]:
-    warm, cuts = (WARM_CUTS // 10, CUTS // 10) if compares_all else (WARM_CUTS, CUTS)
-    actor: Any = upwell.remote(recovery="restart")(Measured).remote(subject, compares_all, warm + cuts)
+    warm, count = (WARM_SNAPSHOTS // 10, SNAPSHOTS // 10) if compares_all else (WARM_SNAPSHOTS, SNAPSHOTS)
+    actor: Any = upwell.remote(recovery="restart")(Measured).remote(subject, compares_all, warm + count)
     upwell.get(actor.begin.remote())
-    for number in range(warm + cuts):
+    for number in range(warm + count):
         upwell.get(actor.step.remote(number))
     rows = upwell.get(actor.figures.remote())
     upwell.kill(actor)

@@ -1,8 +1,8 @@
-"""What the net costs one step of each of some libraries, in an actor, as processor time.
+"""What interception costs one step of each of some libraries, in an actor, as processor time.
 
     python -m benchmarks.net_cost
 
-Each is timed with the net and without it.
+Each is timed with interception and without it.
 """
 
 import argparse

@@ -141,7 +141,7 @@ The group could take them then. The test now waits until both tasks' code runs. 
 `tensorboard_points_written_twice.py`, `racing_threads_store_twice.py`, `script_dies_as_it_ends.py` and `waiting_actor_goes_before_a_displaced_one.py` got wrong answers in a whole run, and are now expected to fail now and then.
 `put_needs_room_on_its_own_node.py` passed unexpectedly, and is no longer strict. None was traced.
 
-Two more failed in that run, and are unchanged: `test_more_tasks_than_processes_meet_at_a_barrier` counted 41 processes, and `call_after_a_cut_loses_its_arguments.py` ended before its verdict. The wide queue took 25 minutes.
+Two more failed in that run, and are unchanged: `test_more_tasks_than_processes_meet_at_a_barrier` counted 41 processes, and `call_after_an_output_snapshot_loses_its_arguments.py` ended before its verdict. The wide queue took 25 minutes.
 
 ## Four tests that assumed when a snapshot is due
 
@@ -150,7 +150,7 @@ Snapshots are paced by what the last one cost, and a step of over a second may h
 | Test | What it assumed | Now |
 |---|---|---|
 | `outgrow_fallback`, for `large_input_removed.py` and six more | No image falls amid its 30 calls. The next was then over 90 s away | Images are held off until the calls have ended |
-| `call_after_a_cut_loses_its_arguments.py` | A savepoint is due within 400 sums. One of an earlier call passed too | The call lasts until the kill, which waits for a savepoint of that very call |
+| `call_after_an_output_snapshot_loses_its_arguments.py` | A savepoint is due within 400 sums. One of an earlier call passed too | The call lasts until the kill, which waits for a savepoint of that very call |
 | `test_an_actor_has_snapshots_with_a_database_open_and_none_with_each_reply` | Its last call takes under a second | With paced snapshots off, three calls in a row must have none |
 | `test_a_submitted_script_goes_on_from_its_middle...` | No savepoint precedes the script's second line. This cause is inferred | There can be none until then, as in its neighbours |
 
@@ -193,7 +193,7 @@ The reader wrote none of the changes. "Seen" means that the new test was run wit
 | Change | As strict? | Why |
 |---|---|---|
 | M7 in memory | Yes, seen | The first release took 76.1 s against 3.0 s, where 30 were allowed |
-| `call_after_a_cut_loses_its_arguments.py` | Stricter, seen | With R601's fix taken out it got -1, twice of two. The old program never came to its kill, in its one run |
+| `call_after_an_output_snapshot_loses_its_arguments.py` | Stricter, seen | With R601's fix taken out it got -1, twice of two. The old program never came to its kill, in its one run |
 | `stop_misses_chain_of_brief_tasks.py` | Yes, seen | With O422's fix taken out, the chain went on |
 | An actor with a database open | Yes | Another actor, with a cut at each reply, always showed one step to replay. Three are demanded |
 | `outgrow_fallback`, the script that goes on from its middle, the group that is saved up for | Yes | Only the way to the trigger has changed |
@@ -275,7 +275,7 @@ Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. T
 | The cold cache that asks for more, and the wrong reply that is taken back | They tested refutations. Each must raise, with no call added and no other's reply given |
 | Ten of the matcher's own, on keys and refutations | Deleted with those. The rest stay |
 | The simulator's unseeded tasks, and three of the chaos load | They ask to go on, so the workloads are the same. The scenes that asked to fail now take the default |
-| `test_uncut_changes.py`, and F85's and F3's programs that accepted a warning | An error, and the file as it was. The first keeps its warning under `"warn"` |
+| `test_unsaved_changes.py`, and F85's and F3's programs that accepted a warning | An error, and the file as it was. The first keeps its warning under `"warn"` |
 | The file that is too large to keep; `test_drawn_rows.py`'s commit to a WAL that is removed | An error that names it, with the rows there once |
 | Open programs of R1403, R540, F11, F12, F13, F85 and G2008 | Their symptom is the error alone, so the old wrong answer fails them |
 | Two cases of `lone_transaction_is_rolled_back.py`, whose statements give other results when they are run again | An error, and no row committed |

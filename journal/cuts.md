@@ -1,7 +1,7 @@
 # Cuts: a delta of a whole process in about a millisecond and a half
 
 **Problem.** What cannot be replayed must be saved ahead of the next output. An [image](process-images.md) takes 60 ms and a megabyte even when it leans on an
-earlier one, since it forks and hashes every page. And it wants threads at rest. This entry is about `crates/snapshot/src/cut`, which writes only what has changed.
+earlier one, since it forks and hashes every page. And it wants threads at rest. This entry is about `crates/snapshot/src/output_snapshot`, which writes only what has changed.
 
 ## How it works
 
@@ -53,7 +53,7 @@ That alone took inference to 4.7 ms, and left the counter at 1.5. The kernel no 
 
 ## That it is right
 
-`crates/snapshot/tests/images/cuts.rs` changes a range in each way that a tracker could miss: new mappings in place, `mremap`, `MADV_DONTNEED` of anonymous and of copied pages, writes by the kernel, and forks.
+`crates/snapshot/tests/images/output_snapshots.rs` changes a range in each way that a tracker could miss: new mappings in place, `mremap`, `MADV_DONTNEED` of anonymous and of copied pages, writes by the kernel, and forks.
 It restores after each of 60 cuts, in all three ways, and compares. Threads that race, allocate and start others are killed at random and restored from their own chain, and must hold every value that they had shown.
 One run with `UPWELL_KILLS=170` made 510 kills, and all were right.
 

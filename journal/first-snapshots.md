@@ -8,7 +8,7 @@ Its first delta then had every changed page whole. All twenty wrote at once, eac
 ## What was built
 
 Nothing in a chain says that its base must be an image of the same process: a delta lists all regions and descriptors, and drops the pages that are gone. So a sibling begins its chain at the reference, and forks nothing.
-The cutter is given the base's bytes as well as its index, and the first delta has only the bytes that differ (`cut/base_pages.rs`). The stored format is as it was.
+The cutter is given the base's bytes as well as its index, and the first delta has only the bytes that differ (`output_snapshot/base_pages.rs`). The stored format is as it was.
 
 - **Classes share a base.** An actor whose class has no reference tries another class's, and makes its own only if the delta is over a quarter of that.
 - **A sibling does not wait in a fork.** While the reference is being made it declines its turn, unless a reply waits for it.

@@ -18,14 +18,14 @@ A failed cut that nothing waited for used to leave the chain behind too, with no
 
 | Clause | Now | Test |
 |---|---|---|
-| A cut keeps failing | The step fails after 20 s | `tests/net/test_obstacles.py` |
+| A cut keeps failing | The step fails after 20 s | `tests/interception/test_obstacles.py` |
 | No memory for a secret's image | The same after 60 s | The same path; none of its own |
 | One operation keeps the GIL | The same after 40 s | The same file |
-| Full disks, and a cut for coroutines or native files | It is a precaution only while a replay would be exact: no draw, no unlogged change but to a log, no child's change. Otherwise `OutOfDiskError` | `nearly_full_disk_refuses_a_cut.py`, for the first |
+| Full disks, and a cut for coroutines or native files | It is a precaution only while a replay would be exact: no draw, no unlogged change but to a log, no child's change. Otherwise `OutOfDiskError` | `nearly_full_disk_refuses_an_output_snapshot.py`, for the first |
 | A script's finalizers | [Ahead of the last cut where that is safe](bugs/O2302-ending-script-gave-up-its-cuts.md#finalizers) | There |
 | A replay with no cut makes files under other names | It raises. The log has the order of logged changes, and the folder of each unlogged name that follows a draw or a race | `late_finalizer_has_a_folder_made_again.py` |
-| The open call of an actor with pickles | It has cuts from the draw to the reply, which has a pickle. With `__upwell_save__` the call raises | `tests/net/test_pickled_draws.py` |
-| A replay writes other bytes: beside a connection, in an actor, or after a cut of its own | It turns to the reserve, or else raises | `tests/net/test_partial.py`, `raced_task_with_a_connection_leaves_its_log.py` |
+| The open call of an actor with pickles | It has cuts from the draw to the reply, which has a pickle. With `__upwell_save__` the call raises | `tests/interception/test_pickled_draws.py` |
+| A replay writes other bytes: beside a connection, in an actor, or after a cut of its own | It turns to the reserve, or else raises | `tests/interception/test_partial.py`, `raced_task_with_a_connection_leaves_its_log.py` |
 | The same after a race of native threads | The first run logs the write from which it kept checksums, so timing does not decide it | `test_partial.py` |
 | POSIX timers, FIFOs, System V memory | Held, but for a FIFO with an end elsewhere, and memory that has a key or is attached elsewhere. An uncaptured child comes back as killed | `tests/recovery/test_kernel_objects.py` |
 

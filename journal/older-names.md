@@ -24,4 +24,37 @@ The simulator's traces were equal on 60 seeds of 60, and `stubtest` found the sa
 - A test's fixture that was renamed while a string still named it.
 - Ordinary senses in comments, as in "its log lives in memory". Those of the ambiguous words were read through.
 
-*Turn*, *claim*, *cut*, *net* and *witness* stayed. *Turn* has three senses that no script can tell apart.
+*Turn*, *claim* and *witness* stayed. *Turn* has three senses that no script can tell apart.
+
+## The second renaming
+
+The manual said *output snapshot* and *interception* where the source said *cut* and *the net*, so a reader of one could not search the other. A review found some twenty such words.
+
+| Then | Now |
+|---|---|
+| cut, `Cutter` | output snapshot, `OutputSnapshotter`. A log is still *cut* by a checkpoint, and a link or the power by a fault |
+| the net, `tests/net` | interception, `tests/interception` |
+| excuse, excused | exemption, exempted |
+| declared, undeclared | deterministic, nondeterministic |
+| recipe | template; in lineage, producer |
+| manner | call options; elsewhere, mode |
+| wishes | constraints |
+| vigil, nudge, stint | spin wait, cancel signal, span |
+| spell, lull, farewell | blocked period, quiesce, shutdown hook |
+| testimony, vitals | crash evidence, stats |
+| courier, go-between | leader route, relay |
+| heritage | inherited context |
+| likeness | structural diff, whose parts are leaves; of a page, counterpart; of a file, fingerprint |
+
+What is typed or stored kept its name: `UPWELL_NET`, `UPWELL_TRACE_NOISE`, the label `upwell/no-net`, JSON keys, the thread `upwell-cuts`, the simulators' flags and the benchmarks' modules. The benchmarks take `--deterministic` beside `--declared`, but their source and results keep *declared*, since the main job's files do not change.
+
+*Image* stayed, and `ARCHITECTURE.md` defines it as what a snapshot stores. It is CRIU's word for that. To write *snapshot* for it would have given the store and the node one word for two things, since a shard's log has snapshots too.
+
+`needs_cut` became `needs_output_snapshot`, and such names cost some hundreds of lines. So a comment says *output snapshot* once, and then *snapshot*. The script went wrong in three ways that a compiler would not see, and which reading its changes found: it renamed `UPWELL_NET` where a test gave that as a keyword, a parameter that pytest names in a string, and a table of nftables called `cut`.
+
+## What moved with it
+
+- `files`, `nondeterminism` and `claims` could not leave the binding alone. They call `inputs`, `task_turns` and the interpreter's host, which call them back, so all went to the `recorder` crate. Its tests link no interpreter: the linker drops what they do not reach.
+- `/proc` is parsed by the `proc` crate and `_core/procfs.py`. The `procfs` crate was not tried, since the same parsers must run in a signal's handler, and take names that are not UTF-8.
+- `imaging.py` was split into when to save and how, and put together again. The halves shared twelve fields, and one reached into the other some sixty times.
+- A module counts as a shim if it imports `outside` (`_is_any_thread_in_change`). So each part of `http_clients.py` that has frames on the stack during a request still does.

@@ -11,7 +11,7 @@ The rows that name no bug or test are from reading.
 
 | | Place | Now |
 |---|---|---|
-| 1 | A cut keeps failing | The door (`tests/net/test_inexact.py`). Three causes are gone: K1309, K1310, R1904 |
+| 1 | A cut keeps failing | The door (`tests/interception/test_inexact.py`). Three causes are gone: K1309, K1310, R1904 |
 | 2 | Too little memory | Waits (R1308, R1804), and then the door |
 | 3 | An optional cut has no room, or rests | It waits for room (R540). The door after 10 s |
 | 4 | A GPU, pickles, snapshots off, `wandb.init` | Compared, but **not behind the door** |

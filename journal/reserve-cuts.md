@@ -16,7 +16,7 @@ Tasks that read a clock in `unrecorded` had the opposite trouble. A savepoint wo
 
 ## How
 
-- A chain's *standing* is current, in reserve or behind (`store/src/tables/cuts.rs`). A replay that makes a new call, item or reply leaves it behind. The store sees to that, since the replaying worker knows nothing of it.
+- A chain's *standing* is current, in reserve or behind (`store/src/tables/output_snapshots.rs`). A replay that makes a new call, item or reply leaves it behind. The store sees to that, since the replaying worker knows nothing of it.
 - The node turns to the reserve where it used to end the actor, warn or guess. So it does at any call that is not in the history while others there are left, since to admit it would spoil the reserve.
 - A worker may ask for that too: before it makes a change that is not in the log while logged ones are unread.
 - A logged change takes a cut as it begins, and another follows it. One for every save, reads too, made a program with many requests time out on a crowded machine.

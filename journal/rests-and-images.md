@@ -31,7 +31,7 @@ One run of each at `aff43536`, on a quiet virtual machine of 32 cores, under `pe
 | A writer reads its reference in the store, and does not read the engine again | `snapshot/src/capture` |
 | A restore unpacks no file that is in place, and each block of the reference once | `snapshot/src/image` |
 | A capture no longer lists the process's maps three times for the sake of the store's descriptor | `image/open_files.py` |
-| The buffers of a chain's first deltas are freed | `snapshot/src/cut` |
+| The buffers of a chain's first deltas are freed | `snapshot/src/output_snapshot` |
 | The fork server goes ahead of replays while it forks | `_worker/__main__.py` |
 
 ## What each gained

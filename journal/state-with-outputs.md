@@ -49,4 +49,4 @@ Plain noise still takes an image. A chain is dropped for a doomed call, and the 
 
 ## Tests
 
-`tests/recovery/test_cuts.py` kills workers and nodes at random under a racing actor. The simulator's `--cuts` has workers go on from cuts, under its usual oracle.
+`tests/recovery/test_output_snapshots.py` kills workers and nodes at random under a racing actor. The simulator's `--cuts` has workers go on from cuts, under its usual oracle.

@@ -101,12 +101,12 @@ A cut would do in a few milliseconds. But one that is refused lets the output go
 ## What went, and what is left
 
 The first task's own filter went, with the four hooks on `send`, `unlogged.py`, and the counts of `/proc/self/io` for dormancy. The crate has 2,500 lines.
-[patched.txt](../tests/net/patched.txt) has what is still replaced: **314 names in Python, 51 functions of C and 4 of the vDSO.** Most of those in C stay for nodes with no net, and for files that libraries lock. So does an actor's count of the bytes that its thread has read.
+[patched.txt](../tests/interception/patched.txt) has what is still replaced: **314 names in Python, 51 functions of C and 4 of the vDSO.** Most of those in C stay for nodes with no net, and for files that libraries lock. So does an actor's count of the bytes that its thread has read.
 Some see what no system call shows: a pool of entropy that is used, and `std::random_device`.
 
 `getpid` is not virtual. A former PID is translated in each call that takes one. But OpenSSL asks for the PID to know when to seed itself again, and two restores of one image might then draw the same keys.
 
-CPython's `test_signal`, `test_threading`, `test_subprocess` and `test_os` pass under the net, and so do a Go runtime and a JVM (`tests/net/test_trap.py`). No other kernel, C library or processor has been tried.
+CPython's `test_signal`, `test_threading`, `test_subprocess` and `test_os` pass under the net, and so do a Go runtime and a JVM (`tests/interception/test_trap.py`). No other kernel, C library or processor has been tried.
 
 ## Where the kernel has no dispatch
 

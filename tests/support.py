@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import upwell
-from upwell._core.recording import excused
+from upwell._core.recording import exempted
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 CPUS = 4
@@ -160,8 +160,9 @@ def crash():
 
 @upwell.unrecorded(saves=False)
 def attempt(path):
-    """Counts its calls in a file, from 1, across processes. The net is not shown that, or an actor would be saved."""
-    return excused(_count)(path)
+    """Counts its calls in a file, from 1, across processes. Interception is not shown that, or an actor would be
+    saved."""
+    return exempted(_count)(path)
 
 
 def _count(path):

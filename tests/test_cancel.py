@@ -223,7 +223,7 @@ def test_a_coroutine_is_cancelled_at_the_same_point_when_it_is_replayed(tmp_path
     upwell.kill(waiter)
 
 
-def test_a_declared_parent_takes_its_declared_children_with_it(tmp_path):
+def test_a_deterministic_parent_takes_its_deterministic_children_with_it(tmp_path):
     @remote(deterministic=True)
     def child():
         try:

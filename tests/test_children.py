@@ -62,7 +62,7 @@ def test_a_childs_id_is_good_after_its_machine_dies_and_its_parent_finds_it_agai
 
 
 @pytest.mark.usefixtures("engine")
-class TestDeclaredChildren:
+class TestDeterministicChildren:
     def test_their_refs_are_good_wherever_they_go(self):
         def pass_on():
             read, unread = [child.remote(number) for number in range(4)], child.remote(4)

@@ -26,7 +26,7 @@ class Counter:
 
 
 def act(name, folder, manner):
-    if manner == "after a cut":
+    if manner == "after a snapshot":
         (folder / "begun").touch()
     counter = upwell.get_actor(name)
     if manner != "no call":
@@ -48,7 +48,7 @@ def parent(name, folder, method, manner):
     assert child.exitcode == 0
 
 
-@pytest.mark.parametrize("manner", ["process", "pool", "after a cut", "no call"])
+@pytest.mark.parametrize("manner", ["process", "pool", "after a snapshot", "no call"])
 @pytest.mark.parametrize("method", ["fork", "spawn"])
 def test_a_parent_that_dies_beside_its_child(method, manner, shared_cluster, tmp_path):
     heard = []
@@ -94,7 +94,7 @@ def bare_parent(name, folder, manner):
     return in_a_fork(*between, act, name, folder, manner)
 
 
-@pytest.mark.parametrize("manner", ["fork", "fork's fork", "fork's spawn", "thread", "after a cut", "no call"])
+@pytest.mark.parametrize("manner", ["fork", "fork's fork", "fork's spawn", "thread", "after a snapshot", "no call"])
 def test_a_parent_that_dies_beside_a_bare_fork(manner, shared_cluster, tmp_path):
     heard = []
     earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
@@ -138,7 +138,7 @@ PROGRAM = """
 import os, pathlib, signal, sys, time, upwell
 
 folder, manner = pathlib.Path(sys.argv[1]), sys.argv[2]
-if manner == "after a cut":
+if manner == "after a snapshot":
     (folder / "begun").touch()
 upwell.init("local" if manner == "another cluster" else (folder / "address").read_text())
 if manner in ("own actor", "another cluster"):
@@ -182,7 +182,7 @@ def commander(folder, starter, manner):
     STARTERS[starter]([*words, manner])
 
 
-RAISING = [(it, manner) for it in STARTERS for manner in ("call", "after a cut")] + [("run", "by its own actor")]
+RAISING = [(it, manner) for it in STARTERS for manner in ("call", "after a snapshot")] + [("run", "by its own actor")]
 GOING_ON = [("run", it) for it in ("own actor", "another cluster", "after one that has ended")]
 
 

@@ -158,7 +158,7 @@ def test_a_process_that_has_opened_a_gpu_is_declined_at_once(tmp_path):
 
 
 @pytest.mark.parametrize("compares_all", [False, True])
-def test_an_event_loop_and_busy_threads_go_on_from_the_last_of_many_cuts(compares_all, tmp_path):
+def test_an_event_loop_and_busy_threads_go_on_from_the_last_of_many_output_snapshots(compares_all, tmp_path):
     program = f"""
         import asyncio, itertools, threading
 
@@ -171,20 +171,21 @@ def test_an_event_loop_and_busy_threads_go_on_from_the_last_of_many_cuts(compare
                 ticks.append(await asyncio.sleep(0.001, asyncio.get_running_loop()))
                 has_ticked.set()
 
-        squares, ticks, has_ticked, cutter = dict(), [], threading.Event(), Cutter(compares_all={compares_all})
+        squares, ticks, has_ticked = dict(), [], threading.Event()
+        output_snapshotter = OutputSnapshotter(compares_all={compares_all})
         with open("image", "wb") as out:
-            cutter.begin([capture_image(out.fileno()).wait().index])
+            output_snapshotter.begin([capture_image(out.fileno()).wait().index])
         for target, *arguments in (count,), (asyncio.run, tick()):
             threading.Thread(target=target, args=arguments, daemon=True).start()
         for turn in range(20):
             has_ticked.clear()
             assert has_ticked.wait(20)
-            if isinstance(outcome := cutter.cut(bytes([turn])), Resumed):
+            if isinstance(outcome := output_snapshotter.take(bytes([turn])), Resumed):
                 is_right = all(square == number**2 for number, square in list(squares.values()))
                 print(b"".join(outcome.attachments) == bytes(range(turn + 1)), is_right)
             else:
                 with open(f"delta-{{turn}}", "wb") as out:
-                    out.write(cutter)
+                    out.write(output_snapshotter)
         print(turn, flush=True)
     """
     assert run(program, folder=tmp_path) == "19\n"

@@ -1,4 +1,4 @@
-"""What is recomputed when a node dies with the only bytes of large declared results."""
+"""What is recomputed when a node dies with the only bytes of large deterministic results."""
 
 import os
 import signal

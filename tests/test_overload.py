@@ -46,7 +46,7 @@ def test_a_driver_is_held_to_the_pace_of_its_work(target):
     assert left_over(target) < MOST_LEFT_OVER
 
 
-def test_so_is_a_declared_task_that_never_waits_for_its_node():
+def test_so_is_a_deterministic_task_that_never_waits_for_its_node():
     producer = upwell.remote(num_cpus=0, deterministic=True)(left_over)
     assert upwell.get(producer.remote("task")) < MOST_LEFT_OVER
 

@@ -27,4 +27,4 @@ def test_the_functions_that_are_named_exist():
     named = *moments._ENTRIES, *moments._LOOP_RUNNERS, moments._PASSER
     assert [(file, name) for file, name in named if f"def {name}(" not in Path(file).read_text()] == []
     source = "".join(file.read_text() for file in PACKAGE.glob("_worker/**/*.py"))
-    assert [name for name in outside._GO_BETWEENS if f"def {name}(" not in source] == []
+    assert [name for name in outside._WRAPPERS if f"def {name}(" not in source] == []

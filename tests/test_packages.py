@@ -505,7 +505,7 @@ def test_a_task_that_names_packages_is_replayed_with_no_difference(machines, ind
     assert upwell.get(ref) == (["1.0"], (1, ["1.0"], []))
 
 
-def test_declared_tasks_generators_groups_and_coroutines_can_have_packages(index):
+def test_deterministic_tasks_generators_groups_and_coroutines_can_have_packages(index):
     @upwell.remote
     class Server:
         async def ask(self):

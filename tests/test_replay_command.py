@@ -136,7 +136,7 @@ def test_threads_and_a_get_that_met_an_error_go_as_they_did(on_cluster, tmp_path
     (tmp_path / "late").touch()
 
 
-def test_declared_code_gets_its_children_and_its_replies(on_cluster):
+def test_deterministic_code_gets_its_children_and_its_replies(on_cluster):
     square = upwell.remote(deterministic=True)(lambda number: number * number)
 
     @upwell.remote(deterministic=True)

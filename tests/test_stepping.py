@@ -1,4 +1,5 @@
-"""A declared task that steps a declared actor on its own node is shown no reply that a failure could change."""
+"""A deterministic task that steps a deterministic actor on its own node is shown no reply that a failure could
+change."""
 
 import functools
 import os

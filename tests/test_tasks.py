@@ -159,7 +159,7 @@ def test_remote_many_zips_its_iterables_as_map_does():
         combine.remote_many([1, 2], [1], scale=1)
 
 
-def test_declared_tasks_give_the_same_answers():
+def test_deterministic_tasks_give_the_same_answers():
     leaf = remote(deterministic=True)(lambda n: numpy.full(50_000, n))
     root = remote(deterministic=True)(lambda: sum(int(part[0]) for part in get(leaf.remote_many(range(10)))))
     assert get(root.remote()) == 45

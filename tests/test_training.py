@@ -19,7 +19,7 @@ from benchmarks.training.check import check
 from benchmarks.training.record import Window
 from benchmarks.training.section import reserved_cpus
 from benchmarks.training.trace import Kind, call_id
-from upwell._worker.checkpoint.image.cuts import THREAD_NAME
+from upwell._worker.checkpoint.image.output_snapshots import THREAD_NAME
 
 ROOT = Path(__file__).parent.parent
 # Longer than the job's own patience, so that a stuck run fails with the job's account of what it waited for.
@@ -53,7 +53,7 @@ def test_answers_are_right_through_a_death_that_comes_after_several_checkpoints(
     assert train("--seconds=20", "--kill=any")["fault"]
 
 
-def test_no_task_or_actor_of_the_job_takes_a_cut(monkeypatch, tmp_path):
+def test_no_task_or_actor_of_the_job_takes_an_output_snapshot(monkeypatch, tmp_path):
     def threads_of_job():
         for process in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):

@@ -20,7 +20,13 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--address", required=True)
     add("--engine", choices=["upwell", "ray"], default="upwell")
-    add("--declared", action="store_true", help="pass deterministic=True to the producers and their tasks")
+    add(
+        "--deterministic",
+        "--declared",
+        dest="declared",
+        action="store_true",
+        help="pass deterministic=True to the producers and their tasks",
+    )
     add("--skewed", action="store_true", help="half of all tasks arise on a tenth of the nodes")
     add(
         "--per-node",

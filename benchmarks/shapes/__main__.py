@@ -18,7 +18,13 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="of all nodes together")
     parser.add_argument("--durability", choices=["disk", "memory"], default="disk")
     parser.add_argument("--address", help="use this running cluster; every machine needs this package at the same path")
-    parser.add_argument("--declared", action="store_true", help="tell Upwell which functions are deterministic")
+    parser.add_argument(
+        "--deterministic",
+        "--declared",
+        dest="declared",
+        action="store_true",
+        help="tell Upwell which functions are deterministic",
+    )
     parser.add_argument("--run-ahead", action="store_true", help="let Upwell run ahead of the log")
     parser.add_argument("--seconds", type=float, default=2, help="for each shape, after a warm-up")
     parser.add_argument("--json", action="store_true")

@@ -40,7 +40,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=30, help="how long to measure, after warming up (default: 30)")
     add("--start-at", type=start_time, metavar="UNIX_TIME", help="begin measuring then, and not once all are warm")
     add("--section-nodes", type=int, default=SECTION_NODES, help="the most nodes in a section (default: %(default)s)")
-    add("--declared", action="store_true", help="pass deterministic=True wherever it is true")
+    add(
+        "--deterministic",
+        "--declared",
+        dest="declared",
+        action="store_true",
+        help="pass deterministic=True wherever it is true",
+    )
     add("--mujoco", action="store_true", help="another job: real MuJoCo, which cannot be pickled, for the busy loops")
     add("--run-ahead", action="store_true", help="let the whole job run ahead of the log, which weakens the promises")
 

@@ -59,8 +59,8 @@ BUGS = {
     ),
     "show-an-unsaved-result": (
         "node/src/shard/log/visibility.rs",
-        "Visibility::Undeclared => marks.copied",
-        "Visibility::Undeclared => Lsn(0)",
+        "Visibility::Nondeterministic => marks.copied",
+        "Visibility::Nondeterministic => Lsn(0)",
     ),
     "post-an-unsaved-letter": (
         "node/src/shard/mod.rs",

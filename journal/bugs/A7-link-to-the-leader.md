@@ -9,7 +9,7 @@ The driver got nothing done for 48 s, though five other nodes were in reach.
 
 **Fix.**
 - A suspect that is slow to answer is also pinged through the other voters. An answer through half of them acquits it
-  (`coordinator/src/go_betweens.rs`). That also spares a living node when it is the leader's own dials that are slow: see [N1](N1-jammed-leader.md).
+  (`coordinator/src/relays.rs`). That also spares a living node when it is the leader's own dials that are slow: see [N1](N1-jammed-leader.md).
 - A node that the leader has not answered for a second asks to join through the voters, and half of them are enough again.
 - A stand-in that gives up on a shard's home node hands the shard to a backup, which may reach it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** First use called a bare `init()`, whatever the program had been connected to. Our exit handler ran before all that had been registered before Upwell was imported.
 
-**Fix.** The session ends after the last exit handler, when Python lets go of them, and later use raises `SessionLost`. First use after `shutdown()` repeats the last `init` that named a cluster. Our own threads never connect. Every kind of `multiprocessing` child, of a driver or of a task, gets one description of its parent's program (`_core/heritage.py`).
+**Fix.** The session ends after the last exit handler, when Python lets go of them, and later use raises `SessionLost`. First use after `shutdown()` repeats the last `init` that named a cluster. Our own threads never connect. Every kind of `multiprocessing` child, of a driver or of a task, gets one description of its parent's program (`_core/inherited_context.py`).
 
 **Test.** `client/task_submitted_at_exit_is_lost.py`, `libraries/executor_starts_private_node_after_shutdown.py`, `environments/spawned_child_loses_runtime_env.py`. `tests/test_leaving.py`.
 

@@ -4,6 +4,6 @@
 
 **Cause.** A child was told of its parent's cluster only while the parent was connected.
 
-**Fix.** The arguments by which a process would go back to its cluster are plain data in `_core/heritage.py`, and its children get them too. Their paths are absolute, so a change of directory does not matter.
+**Fix.** The arguments by which a process would go back to its cluster are plain data in `_core/inherited_context.py`, and its children get them too. Their paths are absolute, so a change of directory does not matter.
 
 **Test.** `tests/bugs/processes/child_after_shutdown_loses_its_task.py`.

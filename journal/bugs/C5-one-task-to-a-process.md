@@ -26,7 +26,7 @@ That grace left no firm bound: about ten tasks for each core waited out theirs, 
 It now ends at twice the bound and eight more, and the task that is due first goes.
 
 **Tests.** `tests/test_dormancy.py`. Four in five of the simulator's seeds have a bound of 0 or 2. In `tests/bugs`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
-`crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
+`crash_fails_blocked_neighbours.py` and `deterministic_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
 
 **Cost.** A blocked task costs a process of about 5.5 MB, or else a second run, where it cost a thread. *Measured* once, on two cores of

@@ -24,7 +24,7 @@ Its result is now logged too, up to 1 MB, and a replay is given that.
 
 **A child that was running** was started again from its beginning. Now [each of its changes waits for a cut](../child-changes.md) that holds it (`tests/bugs/*/running_*.py`).
 
-**Still open.** With no such cut it is started again as before, and the driver is told (`child_with_no_cuts_appends_in_silence.py`). Nothing sees its stores to a map.
+**Still open.** With no such cut it is started again as before, and the driver is told (`child_with_no_output_snapshots_appends_in_silence.py`). Nothing sees its stores to a map.
 And a replay runs a finished command again if its files are lost, and does not know whether that makes the same ones. The driver is told (`processes/lost_command_runs_again_in_silence.py`), but not by a child, which has no session.
 
 **`openat2` and `io_uring`** were not seen. The first is now held as `openat` is. The second is refused, as it is to the worker (`processes/child_makes_files_by_newer_calls.py`).

@@ -32,19 +32,19 @@ No savepoint can close that gap. The file would have to be put back as it was, a
 **The later fix.** What a step's own thread does natively is [on the tape](../native-files.md) (`h5py_appends_through_kills.py`). That also ends a race in `native_code_appends_between_pauses.py`: a savepoint that took longer than the pause between two appends put off the next.
 DuckDB and LMDB in a task are still open (`task_adds_to_databases_twice.py`).
 
-**Those now have [a cut ahead of each write](../covered-changes.md)** (`unlogged_writes_are_made_once.py`). What is left is a job that can have no cut (`task_with_no_cuts_adds_rows_twice.py`), or that has waited too long for them.
+**Those now have [a cut ahead of each write](../covered-changes.md)** (`unlogged_writes_are_made_once.py`). What is left is a job that can have no cut (`task_with_no_output_snapshots_adds_rows_twice.py`), or that has waited too long for them.
 
 That limit has gone. And a library that keeps the interpreter while its thread writes is now [made to lend it](../covered-changes.md) (`library_keeps_the_interpreter_while_it_writes.py`).
-A job with no cut now fails before it repeats such a write (`job_with_no_cuts_repeats_nothing.py`). That costs a program whose repeat would have been harmless.
+A job with no cut now fails before it repeats such a write (`job_with_no_output_snapshots_repeats_nothing.py`). That costs a program whose repeat would have been harmless.
 
-**A native thread's appends** to a log are now named in the input log too, and their repeat is warned of (`tests/net/test_uncut_changes.py`). So is each change that no input log has, in a recovered actor that can have no cuts, if it comes between calls.
+**A native thread's appends** to a log are now named in the input log too, and their repeat is warned of (`tests/interception/test_unsaved_changes.py`). So is each change that no input log has, in a recovered actor that can have no cuts, if it comes between calls.
 
 **Updates to a file that Python had begun,** by native reads and writes, were repeated in silence if there could be no cut. Such a write now leaves an attribute until the file is closed. A replay that finds it sets the file aside, and makes it again from its beginning (`files/gpu_work_counts_in_a_file_twice.py`).
 An actor that had the file open in its pickle still repeats its last call's updates, now with a warning.
 
 ## With no snapshot
 
-A task or a call in progress now [raises](../raising-on-divergence.md) ahead of a native change that it had made before, with a GPU too, and for a log's line or a store as well (`tests/net/test_uncut_changes.py`).
+A task or a call in progress now [raises](../raising-on-divergence.md) ahead of a native change that it had made before, with a GPU too, and for a log's line or a store as well (`tests/interception/test_unsaved_changes.py`).
 
 **An answered call's repeat is given up.** With a GPU no snapshot can be had. A library's thread may have died just before its append, or just after, beside another process's equal line: both leave the same log and disk, so to leave it out would lose lines.
 To end the actor instead [was tried](F11-children-run-again.md#given-up-a-command-that-was-under-way-and-an-answered-call) at the door that these changes share with children's.

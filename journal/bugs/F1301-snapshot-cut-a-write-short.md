@@ -8,4 +8,4 @@
 
 **Fix.** The call's stub moves the rest, and returns the sum (`transfers.rs`). That covers each form of `write` and `send`, `sendfile`, `MSG_WAITALL`, batches of datagrams, and large reads of entropy.
 
-**Tests.** `snapshot_cuts_a_native_write_short.py`, and `tests/net/test_blocking.py`, which blocks in forty ways under a stream of snapshots.
+**Tests.** `snapshot_cuts_a_native_write_short.py`, and `tests/interception/test_blocking.py`, which blocks in forty ways under a stream of snapshots.

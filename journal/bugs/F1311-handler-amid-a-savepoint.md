@@ -1,6 +1,6 @@
 # F1311: a native signal handler's change had no cut during a savepoint
 
-**Found by** `tests/net/test_output_gate.py`, whose `in_handler_of_engine` failed 6 times in 26 once its task came to take a savepoint.
+**Found by** `tests/interception/test_output_gate.py`, whose `in_handler_of_engine` failed 6 times in 26 once its task came to take a savepoint.
 
 **How it showed.** A handler made a file with a drawn name, and after a death made another.
 

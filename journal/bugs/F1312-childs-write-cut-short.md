@@ -11,7 +11,7 @@ It uses no stack, since a goroutine has none to spare. The thread looks to the k
 
 No call says how much of a timeout is left, and to begin it again would make an event loop's timers up to twice as late. `/proc/PID/sched` says when the thread last ran, by its core's own clock. So the tracer moves to that core for a moment, and reads its own (`sleeps.rs`).
 
-**Tests.** `snapshot_cuts_a_childs_write_short.py`, and `tests/net/test_blocking.py`, which blocks a child in forty ways under a stream of snapshots.
+**Tests.** `snapshot_cuts_a_childs_write_short.py`, and `tests/interception/test_blocking.py`, which blocks a child in forty ways under a stream of snapshots.
 
 **Cost.** Two reads of `/proc` for each of a child's threads in each snapshot, and 24 kB of its addresses for each call that is cut short at one time. Not measured.
 A child with a seccomp filter of its own is given no sequel, since that filter might kill it for the `mmap`. No snapshot holds such a child.

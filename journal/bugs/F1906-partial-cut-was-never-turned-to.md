@@ -8,6 +8,6 @@
 
 **Fix.** Once an unlogged change has followed a draw, such a cut is used at once.
 
-**Test.** `files/partial_cut_makes_a_folder_too_many.py`.
+**Test.** `files/partial_output_snapshot_makes_a_folder_too_many.py`.
 
 **Cost.** That work comes back without what was left out, with a warning, even if its draw named only a scratch file.

@@ -9,7 +9,7 @@ Had the node died then, the parent would have drawn another.
 
 **Fix.** [The net](../the-net.md) holds the first such change of each step until the log is saved to its end (`Worker::await_saved_past`). A program that runs ahead does not wait.
 
-**Tests.** `tests/net/test_early.py`: by a name, by contents and by a command, in a task, an actor and an async actor. All five fail on the first release.
+**Tests.** `tests/interception/test_early.py`: by a name, by contents and by a command, in a task, an actor and an async actor. All five fail on the first release.
 
 **Cost.** One save for each step that makes such a change.
 
@@ -22,7 +22,7 @@ A thread that keeps the GIL cannot wait for a cut, so it leaves the chain behind
 
 Native entropy or a native clock still decided changes with no save between them, and a signal's handler waited for nothing. [The output gate](../output-gate.md) now holds all of those.
 
-**Tests.** `native_change_rests_on_a_native_draw.py`, and `tests/net/test_output_gate.py`.
+**Tests.** `native_change_rests_on_a_native_draw.py`, and `tests/interception/test_output_gate.py`.
 
 Storms of kills then showed that Python's own changes could rest on such a draw. A file that was begun afresh left no entry by which a replay could tell that it had drawn another name, and now does.
 A cut ahead of a commit to SQLite is of no use once that has been made, so a savepoint goes ahead of the transaction (`row_has_a_key_that_native_code_drew.py`).
@@ -54,7 +54,7 @@ In storms, a task and a plain, an async and a threaded actor each committed 40 t
 **Cost.** An open transaction keeps copies of its parameters, up to 64 MB. A commit waits for a second cut if the first was in reserve. Neither was timed.
 A renewed connection no longer checks its thread.
 
-**Tests.** `tests/net/test_drawn_rows.py` and `own_database_has_drawn_keys.py`.
+**Tests.** `tests/interception/test_drawn_rows.py` and `own_database_has_drawn_keys.py`.
 
 ## An async actor's first call
 

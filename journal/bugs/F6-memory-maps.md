@@ -53,7 +53,7 @@ Its small maps still refuse cuts. Each turn saves such a map, and so waited for 
 **The latest fix.** [Every map is now protected](../stores-to-maps.md), for every thread, and a cut stands in where no tape will do. The tests are `every_strand_stores_once.py` and `every_way_of_storing_is_once.py`.
 
 **With no cut, a repeat is now warned of.** A store that neither a cut nor a copy covers names its file in the input log, and a later attempt that comes to it tells the driver. A recovered actor that can have no cuts does so at any such store,
-since its threads may have made them between its calls (`tests/net/test_uncut_changes.py`). To fail was weighed, but most stores do no harm twice.
+since its threads may have made them between its calls (`tests/interception/test_unsaved_changes.py`). To fail was weighed, but most stores do no harm twice.
 
 **Still silent** is a store whose place rested on a race. The bytes that stay in doubt would show it, but they show every other process's stores too, so each recovery beside a shared counter would warn.
 
@@ -61,7 +61,7 @@ since its threads may have made them between its calls (`tests/net/test_uncut_ch
 
 A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`maps/childs_store_to_a_map_is_made_twice.py`).
 Such a child kept its view after its parent had gone back to the file. It now stands still while the parent publishes, and goes back too (`maps/replays_child_keeps_a_private_map.py`). A recovery waits a second for a child that has ended.
-Work with cuts now begins a stretch at every fork, since a restored process has the file itself (`maps/childs_store_after_a_cut_is_made_twice.py`).
+Work with cuts now begins a stretch at every fork, since a restored process has the file itself (`maps/childs_store_after_an_output_snapshot_is_made_twice.py`).
 A parent could also go back to the file before its new child had stored anything. It now waits, for up to 5 s, while a child lives and bytes are in doubt.
 
 ## Threads that race

@@ -6,4 +6,4 @@
 
 **Fix.** A cut names each such file by its inode and birth too, and a restore looks for it nearby. One that is about to lose its last name is copied into the cut, as is one that has none, up to 768 MB.
 
-**Test.** `files/open_file_loses_its_name_after_a_cut.py`.
+**Test.** `files/open_file_loses_its_name_after_an_output_snapshot.py`.

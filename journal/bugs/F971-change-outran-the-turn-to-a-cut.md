@@ -8,6 +8,6 @@
 
 **Fix.** It now waits for the node (`nondeterminism/output_gate.rs`), as [a request](F12-other-clients.md) does. The check that first found it has not been run again.
 
-**Test.** `test_so_is_one_by_a_call_that_had_replied_if_its_cut_is_in_reserve` in `tests/net/test_output_gate.py`.
+**Test.** `test_so_is_one_by_a_call_that_had_replied_if_its_cut_is_in_reserve` in `tests/interception/test_output_gate.py`.
 
 **Cost.** One more round trip, only in a replay that has drawn and has logged changes ahead of it.

@@ -19,7 +19,7 @@ And a file of over 64 MB had no such note, though its journal was put back.
 - A write that the death cut short is known by its length and date, and by nobody's having read the file since. Writes through a map are not seen, so there another process is known by having read the file, or lengthened it.
 - To let go of a lock is a change. An image follows it, with the reply or within a long call, and holds the file as one that is shared.
 
-**Tests.** `locked_file_is_written_after_a_cut.py`, `locked_file_is_written_after_a_death.py` and `library_unlocks_its_file.py`. By hand, DuckDB, h5py and a mapped file were exact through 86 kills at random moments of their writing,
+**Tests.** `locked_file_is_written_after_an_output_snapshot.py`, `locked_file_is_written_after_a_death.py` and `library_unlocks_its_file.py`. By hand, DuckDB, h5py and a mapped file were exact through 86 kills at random moments of their writing,
 26 of them in actors with threads. No network file system was tried.
 
 **Cost.** Each write to such a file makes some twenty more system calls, and each other write of that actor one to five. If a library writes by a bare system call, its actor is ended when it dies with such a write

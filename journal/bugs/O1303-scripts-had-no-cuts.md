@@ -8,6 +8,6 @@
 
 **Fix.** A script takes the same path as a task. A cut holds all that it has printed: the spooler rests, and the pipes are carried.
 
-**Tests.** The five `scripts_*.py` in `tests/bugs`, and `tests/net/test_matrix.py`.
+**Tests.** The five `scripts_*.py` in `tests/bugs`, and `tests/interception/test_matrix.py`.
 
 **Cost.** A script's native writes and its children's changes each wait for a cut, as a task's do. That was not measured.

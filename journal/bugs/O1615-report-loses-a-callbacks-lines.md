@@ -19,7 +19,7 @@ A third showed now and then: a step that had forgotten its inputs went back thro
 
 **Rejected.** A savepoint after each search would have cured only Tune. To go back at once, with no replay, would repeat side effects that an exact replay does not.
 
-**Tests.** `libraries/submitted_tune_script_keeps_its_report.py` and `tests/net/test_waypoints.py`.
+**Tests.** `libraries/submitted_tune_script_keeps_its_report.py` and `tests/interception/test_waypoints.py`.
 
 **Cost.** `Record::Waypoint`, some 30 bytes with each cut for a side effect. Such a crash takes up to eight more restores. What follows the marker may be done twice.
 

@@ -7,4 +7,4 @@ The cuts' thread takes a lock just as a task ends. If it got the GIL between tho
 
 **A wrong guess.** A quarter of the crashes were in the next task, as it loaded its code, which looked like a second bug. The one such worker that we followed had raised that error first, so its heap was already damaged.
 
-**Fix.** Six places changed a native type in this way. They now share one function, which keeps the old attributes until the cache is cleared. Its test is `tests/net/test_native_types.py`.
+**Fix.** Six places changed a native type in this way. They now share one function, which keeps the old attributes until the cache is cleared. Its test is `tests/interception/test_native_types.py`.

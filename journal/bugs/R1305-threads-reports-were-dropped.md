@@ -10,4 +10,4 @@
 
 A savepoint that failed also forgot that there had been a draw, so no such request was made. It is now remembered.
 
-**Tests.** `threads_make_a_folder_too_many.py`, and `tests/net/test_obstacles.py`.
+**Tests.** `threads_make_a_folder_too_many.py`, and `tests/interception/test_obstacles.py`.

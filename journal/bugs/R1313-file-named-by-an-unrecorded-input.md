@@ -1,6 +1,6 @@
 # R1313: a file that is named by an unrecorded input is made twice
 
-**Found by** `tests/net/test_matrix.py`.
+**Found by** `tests/interception/test_matrix.py`.
 
 **How it showed.** A task wrote a file afresh, under a name that it read in `unrecorded(saves=True)`. After a death there was a second, with no warning.
 The whole matrix showed more of the same: an actor's reply differed from the line that it had appended, and from the row that it had inserted.

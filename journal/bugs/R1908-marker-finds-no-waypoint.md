@@ -25,7 +25,7 @@
 
 Both have since been traced, to [R2600](R2600-idle-cut-passed-for-progress.md) and [R2601](R2601-base-rested-on-a-freed-image.md). One more way is open: a waypoint may lie between the look at a marker and its making, which then raises `FileExistsError`.
 
-A threaded actor with one marker for each call, in `tests/net/test_waypoints.py`, crashed 20 to 60 times and then died, in 10 runs of 24 at a load of about 100. That was not traced.
+A threaded actor with one marker for each call, in `tests/interception/test_waypoints.py`, crashed 20 to 60 times and then died, in 10 runs of 24 at a load of about 100. That was not traced.
 
 ## Closed
 
@@ -40,4 +40,4 @@ None of the three programs is right on 0.2.0 (two runs each). A sleep of 0.2 s b
 **Rejected.** To make no waypoint of an idle cut. It is the best place to go back to after a command or a commit, and another thread's change can still fall after a look.
 
 The threaded actor's death under load was not seen again, before these changes or after: three copies of its test on one core passed before them. The last two rows are its likely causes, by reading.
-`crash_once_slowly` in `tests/net/test_waypoints.py` shows the first. Native code that looks and then makes its marker is not followed, and may still be told `EEXIST`.
+`crash_once_slowly` in `tests/interception/test_waypoints.py` shows the first. Native code that looks and then makes its marker is not followed, and may still be told `EEXIST`.

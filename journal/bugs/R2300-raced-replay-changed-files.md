@@ -17,7 +17,7 @@ The test found a second fault. A replay that only made its connection again sent
 
 **Rejected.** To treat a race as a draw. Every save would then turn to the reserve, also that of an exact replay which starts its pool again, and the reserve may lack those children.
 
-**Tests.** `test_so_it_does_if_its_snapshots_are_partial` in `tests/net/test_matrix.py`, and `tests/net/test_partial.py`.
+**Tests.** `test_so_it_does_if_its_snapshots_are_partial` in `tests/interception/test_matrix.py`, and `tests/interception/test_partial.py`.
 
 **Cost.** Work with threads computes a CRC of what it writes, logs one for each append, and waits for two cuts as it creates a file. Not measured.
 

@@ -13,7 +13,7 @@ Those go on exactly. To begin a `poll` again from the start would have made an e
 call made again for the time that is left (`x86_64/interruptions.rs`). A socket's timeout cannot be shortened for one call, so a `ppoll` waits in its place, and the call follows if the socket is ready.
 The handler decides, and not the stub, since only it knows whether one of the program's own signals is due.
 
-**Tests.** `cut_interrupts_a_native_poll.py` and `cut_interrupts_a_native_epoll.py`, in `tests/bugs`.
+**Tests.** `output_snapshot_interrupts_a_native_poll.py` and `output_snapshot_interrupts_a_native_epoll.py`, in `tests/bugs`.
 
 **Cost.** Two more traps for each `poll` or sleep, about 4 µs by the cost of one, and a `clock_gettime` for each read or write. Not measured.
 

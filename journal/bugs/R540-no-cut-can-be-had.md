@@ -15,7 +15,7 @@ Whatever [L6](L6-hogwild.md), [R65](R65-calls-hand-work-to-a-threads-loop.md), [
 
 **Nearly full disks.** A cut for coroutines, or for a change by native code, was refused at once unless three times its size and 256 MB were free. `make chaos` met that in the task `witness`.
 Such a cut now has the same room as any other, and waits as long. Where another would then fail its step, this one lets its outputs through [the door](../one-door.md), since they may be what would free the room. It does not wait again while the work is inexact.
-The warning of the wait has the key `waiting:room`, like those of other waits. The test is `images/nearly_full_disk_refuses_a_cut.py`. The cost is 18 MB or more of a small disk for each such task or actor, and a wait of 10 s on a full one.
+The warning of the wait has the key `waiting:room`, like those of other waits. The test is `images/nearly_full_disk_refuses_an_output_snapshot.py`. The cost is 18 MB or more of a small disk for each such task or actor, and a wait of 10 s on a full one.
 
 **Still open.** What no image holds is now left out of the cut, so the job lives, but without that. For a terminal or a device no system could do better. The job's own FIFO, System V memory, POSIX timer or odd child could be held, as CRIU does.
 There is still no cut:
@@ -25,7 +25,7 @@ There is still no cut:
 - while a library's thread changes the outside and another computes with the interpreter's lock for 2 s, or a signal's handler does;
 - if 128 tries in a row fail for something that should pass, such as a thread that does not stop.
 
-A chain whose last cut has found a thread on its way to a crash now [goes back to an earlier one](O1615-report-loses-a-callbacks-lines.md). It is still dropped if the cut of its last call, item or reply is doomed too (`images/doomed_cut_with_a_call_mixes_two_runs.py`):
+A chain whose last cut has found a thread on its way to a crash now [goes back to an earlier one](O1615-report-loses-a-callbacks-lines.md). It is still dropped if the cut of its last call, item or reply is doomed too (`images/doomed_output_snapshot_with_a_call_mixes_two_runs.py`):
 no state then both agrees with that output and gets past the crash. It is also dropped if it was sealed for a secret, and every node has been down since.
  The open call of an actor that asks for pickles has none either, and goes on with a warning.
 

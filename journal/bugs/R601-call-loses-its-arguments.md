@@ -12,7 +12,7 @@ has both: it takes cuts once a native library's thread has run, and keeps its sa
 **Fix.** A chain is not current while an open step that it has not begun has a savepoint. That is worked out when the chain is asked for,
 so the order of the two records does not matter.
 
-**Tests.** `tests/bugs/images/call_after_a_cut_loses_its_arguments.py`. Kills at random between short calls hit the gap in one run of three, and a
+**Tests.** `tests/bugs/images/call_after_an_output_snapshot_loses_its_arguments.py`. Kills at random between short calls hit the gap in one run of three, and a
 sweep of twenty delays in none of four. A long call holds it open.
 
 **Not covered.** The simulator's runs with cuts did not find it.

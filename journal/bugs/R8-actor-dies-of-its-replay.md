@@ -48,7 +48,7 @@ An object keeps the one that it has shown, and no two living objects show the sa
 ## Under the net
 
 [The net](../the-net.md) records the clocks that native code reads, and notices a draw by a bare system call or in a library's own thread. The user's `id()` is noise too, so a number that is worked out from one survives.
-The tests are `actor_replying_with_native_clock_dies.py`, `tests/net/test_clocks.py` and `tests/net/test_noise.py`. Where the first release had no image, each such `id` now costs one.
+The tests are `actor_replying_with_native_clock_dies.py`, `tests/interception/test_clocks.py` and `tests/interception/test_noise.py`. Where the first release had no image, each such `id` now costs one.
 
 ## Clocks under `unrecorded`
 
@@ -56,7 +56,7 @@ To leave `unrecorded` is now noise, since a savepoint is a delta and no longer a
 
 ## Without the net
 
-There nothing notices a native clock, so each reply of an undeclared actor is saved: by a savepoint, or by a pickle if it has asked for those (`actor_replying_with_native_clock_dies_with_no_net.py`).
+There nothing notices a native clock, so each reply of an undeclared actor is saved: by a savepoint, or by a pickle if it has asked for those (`actor_replying_with_native_clock_dies_with_no_interception.py`).
 That is only a precaution, so an actor that can have no snapshot goes on with its history. Cuts would be quicker, but were not tried: with no net, one that finds a thread in a native wait ends that wait early.
 
 **Cost.** An empty call takes 15 ms there, and not 0.06, on a crowded machine. `deterministic=True` spares it. Such a node is not refused, and says so as it starts.

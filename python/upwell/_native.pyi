@@ -26,7 +26,7 @@ from typing_extensions import Buffer
 
 from upwell._core.ids import TaskID
 from upwell._core.node_labels import Constraint
-from upwell._remote.placement import Wishes
+from upwell._remote.placement import Constraints
 
 _T_co = TypeVar("_T_co", covariant=True)
 
@@ -55,7 +55,7 @@ def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 
 def working_folder() -> str:
-    """As `os.getcwd`, but the net does not catch it."""
+    """As `os.getcwd`, but interception does not catch it."""
 
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
@@ -90,10 +90,10 @@ class JobNotes:
     def joined(self) -> None:
         """What this worker writes to its descriptors is to be kept."""
 
-    def wrote(self, driver: str, place: tuple[bytes, int, int], data: bytes, needs_cut: bool, /) -> None:
+    def wrote(self, driver: str, place: tuple[bytes, int, int], data: bytes, needs_output_snapshot: bool, /) -> None:
         """`place` is the script's step, its descriptor, and an offset in that stream."""
 
-    def printed(self, driver: str, origin: tuple[int, int, str], text: str, needs_cut: bool, /) -> None:
+    def printed(self, driver: str, origin: tuple[int, int, str], text: str, needs_output_snapshot: bool, /) -> None:
         """As `Session.print`. `origin` is a key that a replay repeats, or 0, then a descriptor and a source."""
 
     def measured(
@@ -101,9 +101,10 @@ class JobNotes:
         driver: str,
         step: tuple[bytes, int] | None,
         changes: list[tuple[tuple[str, str, str, tuple[tuple[str, str], ...]], str, float, float]],
-        needs_cut: bool | None,
+        needs_output_snapshot: bool | None,
     ) -> None:
-        """For the node's own shard: see `upwell_protocol::metrics::Measures`. `needs_cut` is None for a driver."""
+        """For the node's own shard: see `upwell_protocol::metrics::Measures`. `needs_output_snapshot` is None for a
+        driver."""
 
 @final
 class Leftovers:
@@ -172,7 +173,7 @@ def disk_file() -> int:
     """A nameless temporary file that is not in memory."""
 
 def few_random_bytes(size_bytes: int) -> bytes:
-    """As `os.urandom`, for under 256. The net does not catch it."""
+    """As `os.urandom`, for under 256. Interception does not catch it."""
 
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
@@ -317,7 +318,7 @@ class Failure:
     def message(self) -> str: ...
 
 @final
-class Recipe:
+class Template:
     """All of a submission but its arguments, converted once. It keeps its refs alive.
 
     `code` becomes `needs[0]`, and `fingerprint` stands for it in the submission's digest. `resources` are in whole
@@ -332,27 +333,27 @@ class Recipe:
         code: ObjectRef[Any],
         fingerprint: bytes,
         resources: dict[str, float],
-        placement: Wishes | None,
+        placement: Constraints | None,
         tenant: tuple[int, int],
         max_retries: int,
         on_divergence: str | None,
         deterministic: bool,
         returns: int,
-    ) -> Recipe: ...
+    ) -> Template: ...
     @staticmethod
     def actor(
         label: str,
         code: ObjectRef[Any],
         fingerprint: bytes,
         resources: dict[str, float],
-        placement: Wishes | None,
+        placement: Constraints | None,
         tenant: tuple[int, int],
         max_retries: int,
         on_divergence: str | None,
         deterministic: bool,
         name: tuple[str, bytes] | None,
         detached: bool,
-    ) -> Recipe:
+    ) -> Template:
         """`name` is (key, handle), of which only the key is digested.
 
         A named actor's own result 0, its claim to the name, is added to the `needs` of its submission.
@@ -364,22 +365,22 @@ class Recipe:
         bundles: list[tuple[dict[str, float], list[Constraint]]],
         name: tuple[str, bytes] | None,
         detached: bool,
-    ) -> Recipe:
+    ) -> Template:
         """A placement group. It is submitted, named and killed as an actor is."""
     @staticmethod
-    def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Recipe: ...
+    def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Template: ...
     def with_extra_options(
         self,
         *,
-        manner: bytes = ...,
+        call_options: bytes = ...,
         is_paced: bool | None = None,
         is_concurrent: bool = False,
         max_restarts: int | None = None,
         max_call_retries: int | None = None,
-        says_farewell: bool = False,
+        has_shutdown_hook: bool = False,
         keeps_no_history: bool = False,
         saves_every_call: bool = False,
-    ) -> Recipe:
+    ) -> Template:
         """See `protocol::Extras`. Unless `is_paced` is None, submitting it gives an `ObjectRefGenerator`."""
 
 @final
@@ -413,8 +414,8 @@ class Run:
         """Indices among the node's GPUs. A process is never given others than its first."""
 
     @property
-    def manner(self) -> bytes | None:
-        """As given to `Recipe.with_extra_options`."""
+    def call_options(self) -> bytes | None:
+        """As given to `Template.with_extra_options`."""
 
     @property
     def label(self) -> str: ...
@@ -497,7 +498,7 @@ class PastTurns:
     skipped: list[bytes]
 
 @final
-class Farewell:
+class ShutdownHook:
     """An order to clean up and exit, for an actor whose last handle has gone."""
 
 @final
@@ -551,7 +552,7 @@ class FileEntry:
 
 @final
 class ChildChanges:
-    """What the work item's descendants do to files. Each change waits for a cut."""
+    """What the work item's descendants do to files. Each change waits for an output snapshot."""
 
     @staticmethod
     def install(launch: list[str], on_asked: Callable[[bool], None], on_admitted: Callable[[], None]) -> None:
@@ -603,23 +604,24 @@ class ChildChanges:
 
 @final
 class ChildMaps:
-    """The files that the work item's descendants have mapped for writing. Each cut has a twin of them."""
+    """The files that the work item's descendants have mapped for writing. Each output snapshot has a twin of them."""
 
     @staticmethod
     def announce_fork() -> None:
-        """For a new fork that has inherited some. It waits for a cut."""
+        """For a new fork that has inherited some. It waits for an output snapshot."""
 
     @staticmethod
     def has_any_of(inodes: list[int]) -> bool:
-        """Whether any descendant has one of these files mapped, with or without a cut."""
+        """Whether any descendant has one of these files mapped, with or without an output snapshot."""
 
     @staticmethod
     def paths(has_retries: bool) -> list[str]:
-        """For a cut. Unless the work item `has_retries`, no freeze of its commands will end it."""
+        """For an output snapshot. Unless the work item `has_retries`, no freeze of its commands will end it."""
 
     @staticmethod
     def pass_input() -> None:
-        """The worker has been given a call or a result. It waits for restored children to catch up, and for a cut."""
+        """The worker has been given a call or a result. It waits for restored children to catch up, and for an output
+        snapshot."""
 
     @staticmethod
     def publish() -> None:
@@ -635,8 +637,8 @@ class ChildMaps:
 
 @final
 class Borrowing:
-    """For a block that a cut may have to wait for. Its thread runs even while native code has only lent the
-    interpreter to the engine, so it must call none of the program's code."""
+    """For a block that an output snapshot may have to wait for. Its thread runs even while native code has only lent
+    the interpreter to the engine, so it must call none of the program's code."""
 
     def __enter__(self) -> None: ...
     def __exit__(self, *_error: object) -> None: ...
@@ -646,10 +648,10 @@ class Borrowing:
 
 @final
 class CoveredChanges:
-    """Changes to files that no input log has, and that each wait for a cut."""
+    """Changes to files that no input log has, and that each wait for an output snapshot."""
 
     @staticmethod
-    def begin_cuts_by(begin: Callable[[], bool | None]) -> None:
+    def begin_output_snapshots_by(begin: Callable[[], bool | None]) -> None:
         """It is called on a thread of its own, and returns whether the work item may have any, or None if there is no
         work item."""
 
@@ -662,12 +664,12 @@ class CoveredChanges:
         """Those that have been deferred."""
 
     @staticmethod
-    def note_recovery_without_cuts(driver: str) -> None:
+    def note_recovery_without_output_snapshots(driver: str) -> None:
         """From now on this actor warns of each file to which it may repeat an append or a store."""
 
     @staticmethod
     def was_covered() -> bool:
-        """Whether the last had its cut."""
+        """Whether the last had its output snapshot."""
 
     @staticmethod
     def has_any() -> bool:
@@ -675,23 +677,24 @@ class CoveredChanges:
 
     @staticmethod
     def note_reading_afresh() -> None:
-        """From now on a store to a map waits for a cut, and forbids the task's replay."""
+        """From now on a store to a map waits for an output snapshot, and forbids the task's replay."""
 
     @staticmethod
     def note_unlogged_read() -> None:
-        """A replay would read that file as it is by then, so a cut goes ahead of the work item's next change."""
+        """A replay would read that file as it is by then, so an output snapshot goes ahead of the work item's next
+        change."""
 
     @staticmethod
     def has_unlogged_reads() -> bool:
-        """Whether the next save would take such a cut."""
+        """Whether the next save would take such an output snapshot."""
 
     @staticmethod
-    def begin_cut() -> tuple[int, int]:
+    def begin_output_snapshot() -> tuple[int, int]:
         """Ahead of listing the files. The process's token, and the descriptor that is giving up its locks, or -1."""
 
     @staticmethod
     def add_savers(count: int) -> None:
-        """While there are any, a library's threads may make new files and folders with no cut."""
+        """While there are any, a library's threads may make new files and folders with no output snapshot."""
 
     @staticmethod
     def doomed() -> list[str]:
@@ -699,21 +702,24 @@ class CoveredChanges:
 
     @staticmethod
     def admit_changes() -> bool:
-        """The other threads change no file from `begin_cut` until this. Returns False if one could not wait."""
+        """The other threads change no file from `begin_output_snapshot` until this. Returns False if one could not
+        wait."""
 
     @staticmethod
     def watch_for_reads(inodes: list[int]) -> None:
-        """A cut is to hold these files open. Once native code has read one, its next write there waits for another."""
+        """An output snapshot is to hold these files open. Once native code has read one, its next write there waits for
+        another."""
 
     @staticmethod
     def cover_commit(path: str) -> None:
-        """Waits for a cut, just before or after a commit that no input log has. A replay that repeats it warns."""
+        """Waits for an output snapshot, just before or after a commit that no input log has. A replay that repeats it
+        warns."""
 
     @staticmethod
-    def end_cuts() -> None:
+    def end_output_snapshots() -> None:
         """The work item is to be asked again whether it may have any."""
     @staticmethod
-    def end_cut() -> None:
+    def end_output_snapshot() -> None:
         """Until then no thread of a restored process changes a file or a lock."""
 
     @staticmethod
@@ -740,7 +746,7 @@ class ProtectedMaps:
 
     @staticmethod
     def note_change(path: str) -> None:
-        """Ahead of one to this file. If it is mapped for reading, a cut goes ahead of the next save."""
+        """Ahead of one to this file. If it is mapped for reading, an output snapshot goes ahead of the next save."""
 
     @staticmethod
     def watch_all(is_on: bool) -> None:
@@ -748,7 +754,7 @@ class ProtectedMaps:
 
     @staticmethod
     def call_before_native_forks(prepare: Callable[[], object]) -> None:
-        """Those that inherit a protected map, and can have no cut."""
+        """Those that inherit a protected map, and can have no output snapshot."""
 
     @staticmethod
     def expect_pythons_fork() -> None:
@@ -764,7 +770,8 @@ class ProtectedMaps:
 
     @staticmethod
     def carry(path: str) -> None:
-        """This work item has made that segment, and from now on takes a cut whenever another has stored there."""
+        """This work item has made that segment, and from now on takes an output snapshot whenever another has stored
+        there."""
 
     @staticmethod
     def release(address: int) -> None: ...
@@ -786,8 +793,9 @@ class ProtectedMaps:
 
     @staticmethod
     def begin_logged(address: int, site: int, has_views: bool, is_enough: bool) -> None:
-        """Each block is recorded at `site` ahead of the first store to it. A cut is taken too, unless that `is_enough`.
-        If it `has_views`, the blocks that earlier attempts have stored to are shown as those found them."""
+        """Each block is recorded at `site` ahead of the first store to it. An output snapshot is taken too, unless that
+        `is_enough`. If it `has_views`, the blocks that earlier attempts have stored to are shown as those found
+        them."""
 
     @staticmethod
     def show_originals(address: int, size_bytes: int, offset: int, site: int) -> None:
@@ -825,7 +833,7 @@ class OwnFiles:
     def end_task() -> None: ...
     @staticmethod
     def set_displaced(paths: dict[str, str]) -> None:
-        """Has native code's uses of these paths lead to the others, while those exist, if the net is up."""
+        """Has native code's uses of these paths lead to the others, while those exist, if interception is up."""
 
     @staticmethod
     def take_displaced() -> list[tuple[str, str]]:
@@ -845,7 +853,7 @@ class OwnFiles:
 
     @staticmethod
     def suspend_logging() -> None:
-        """As a claim does. It may wait for a cut."""
+        """As a claim does. It may wait for an output snapshot."""
 
     @staticmethod
     def set_lost(folders: dict[str, list[str]]) -> None:
@@ -946,7 +954,7 @@ class Nondeterminism:
         """For the fork server. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
 
     @staticmethod
-    def prepare_net(installed: list[str], /) -> None:
+    def prepare_interception(installed: list[str], /) -> None:
         """For the fork server, ahead of `watch`. It raises `OSError` where there can be none: see
         `crates/interpose`."""
 
@@ -956,7 +964,7 @@ class Nondeterminism:
 
     @staticmethod
     def take_for_draw() -> bool:
-        """Whether there is any that is unsaved. If so, the saves of changes take cuts along from now on."""
+        """Whether there is any that is unsaved. If so, the saves of changes take output snapshots along from now on."""
 
     @staticmethod
     def before_fork() -> None:
@@ -972,7 +980,7 @@ class Nondeterminism:
 
     @staticmethod
     def cover_send() -> None:
-        """Waits for a cut, if the work item can have one."""
+        """Waits for an output snapshot, if the work item can have one."""
 
     @staticmethod
     def take_draw_for_print() -> bool:
@@ -980,10 +988,10 @@ class Nondeterminism:
 
     @staticmethod
     def hold_send() -> None:
-        """Waits as the output gate would, for a process that has no net."""
+        """Waits as the output gate would, for a process that has no interception."""
 
     @staticmethod
-    def start_net() -> None:
+    def start_interception() -> None:
         """For a new worker's main thread. It does nothing unless the fork server was prepared."""
 
     @staticmethod
@@ -997,15 +1005,15 @@ class Nondeterminism:
     def admit_signals() -> None: ...
     @staticmethod
     def trace(descriptor: int, signal: int, /) -> None:
-        """Each thing that the net notes is written there, and its thread is sent the signal."""
+        """Each thing that interception notes is written there, and its thread is sent the signal."""
 
     @staticmethod
-    def set_excuse(excuse: int, /) -> int:
-        """For this thread. It takes and returns one of `recording.Excuse`."""
+    def set_exemption(exemption: int, /) -> int:
+        """For this thread. It takes and returns one of `recording.Exemption`."""
 
     @staticmethod
-    def excused(function: Callable[..., Any], excuse: int, /) -> Any:
-        """The same function or method, whose thread has at least that excuse while it runs."""
+    def exempted(function: Callable[..., Any], exemption: int, /) -> Any:
+        """The same function or method, whose thread has at least that exemption while it runs."""
 
     @staticmethod
     def flag_next_folder_change(flags: list[str], /) -> bool:
@@ -1044,18 +1052,18 @@ class Nondeterminism:
     @staticmethod
     def has_served() -> bool: ...
     @staticmethod
-    def excuse_connections() -> None:
-        """What it sends on those that it has accepted waits for no cuts from now on."""
+    def exempt_connections() -> None:
+        """What it sends on those that it has accepted waits for no output snapshots from now on."""
 
     @staticmethod
-    def has_net() -> bool: ...
+    def has_interception() -> bool: ...
     @staticmethod
     def count() -> int:
-        """How many things the net has noted in all."""
+        """How many things interception has noted in all."""
 
     @staticmethod
     def cause() -> str | None:
-        """The first thing that the net noted since nondeterminism was last taken, or else before that."""
+        """The first thing that interception noted since nondeterminism was last taken, or else before that."""
 
     @staticmethod
     def ahead_of_outputs(take_savepoint: Callable[[], object]) -> None:
@@ -1154,7 +1162,8 @@ class Nondeterminism:
 
     @staticmethod
     def cover_if_watched(path: str) -> None:
-        """Ahead of an opening for writing. It waits for a cut if the process watches that file by `inotify`."""
+        """Ahead of an opening for writing. It waits for an output snapshot if the process watches that file by
+        `inotify`."""
     @staticmethod
     def note_writer_of_image() -> None:
         """Nothing is saved or awaited ahead of this thread's calls."""
@@ -1260,7 +1269,7 @@ class Variables:
 
     @staticmethod
     def settle(name: bytes) -> None:
-        """For the rest of this thread's stint a lookup skips `look_up`, unless there is a change or `unsettle`."""
+        """For the rest of this thread's span a lookup skips `look_up`, unless there is a change or `unsettle`."""
 
     @staticmethod
     def unsettle() -> None: ...
@@ -1385,8 +1394,8 @@ class Recorder:
         """Saves the `entry`, and has the node make the append. Returns its position, its size and a receipt.
 
         The entry is a site, what to record there, what the node logs if it gives the append back, and whether the step
-        has a marker. If it is given back, this is False or an `errno`. It is True if the process has gone on from a
-        cut meanwhile, and None if nothing was recorded or asked."""
+        has a marker. If it is given back, this is False or an `errno`. It is True if the process has gone on from an
+        output snapshot meanwhile, and None if nothing was recorded or asked."""
 
     @staticmethod
     def may_append_unrecorded() -> bool:
@@ -1418,11 +1427,12 @@ class Recorder:
 
     @staticmethod
     def doubt_new_change() -> None:
-        """For one that the log lacks. If logged ones lie ahead, the work item goes on from any cut in reserve."""
+        """For one that the log lacks. If logged ones lie ahead, the work item goes on from any output snapshot in
+        reserve."""
 
     @staticmethod
     def send() -> None:
-        """As a `save` that does not wait, and that asks for no cut."""
+        """As a `save` that does not wait, and that asks for no output snapshot."""
 
     @staticmethod
     def confirm_past(*, is_for_append: bool = False) -> None:
@@ -1484,7 +1494,7 @@ class ClockReader:
 
 @final
 class GeneratorGuard:
-    """Calls `claim` unless that has called `mark` in this thread's present stint. As a context it also takes `lock`."""
+    """Calls `claim` unless that has called `mark` in this thread's present span. As a context it also takes `lock`."""
 
     def __new__(cls, claim: Callable[[], None], lock: Any) -> GeneratorGuard: ...
     def __enter__(self) -> None: ...
@@ -1572,10 +1582,11 @@ def replace_signal_handler(number: int, handler: Callable[..., object]) -> None:
 
 @final
 class Gate:
-    """Holds a worker's outputs back for cuts of its process. See `client::Gate`.
+    """Holds a worker's outputs back for output snapshots of its process. See `client::Gate`.
 
-    `capture_image` and `Cutter.cut` take one as `gated=(gate, changes)`, and decline if there have been more `changes`.
-    `send` or `give_up` must follow. A restored process has taken over the session at the front of its note.
+    `capture_image` and `OutputSnapshotter.take` take one as `gated=(gate, changes)`, and decline if there have been
+    more `changes`. `send` or `give_up` must follow. A restored process has taken over the session at the front of its
+    note.
     """
 
     def __new__(cls, session: Session) -> Gate: ...
@@ -1584,44 +1595,49 @@ class Gate:
         """How many logged changes to the outside have been announced."""
 
     def arm(self) -> None:
-        """From the next output on, each waits for a cut."""
+        """From the next output on, each waits for an output snapshot."""
 
     def open(self) -> None:
-        """Lets all outputs out without a cut until `arm`."""
+        """Lets all outputs out without an output snapshot until `arm`."""
 
     def open_for_exit(self) -> None:
-        """As `open`, but the last cut stays good unless the history goes on after all."""
+        """As `open`, but the last output snapshot stays good unless the history goes on after all."""
     def open_past_reserve(self) -> None:
-        """The same, but a cut in reserve stays there until a step makes an output."""
+        """The same, but an output snapshot in reserve stays there until a step makes an output."""
 
     def pass_inexact(self, reason: str) -> None:
-        """Lets out all that is held with no cut. If that has an output, its node saves the reason and warns."""
-    def forgo_cut(self, reason: str) -> bool:
-        """Whether all that is held can do without the cut which has failed. If so, nothing waits for that any more."""
+        """Lets out all that is held with no output snapshot. If that has an output, its node saves the reason and
+        warns."""
+    def forgo_output_snapshot(self, reason: str) -> bool:
+        """Whether all that is held can do without the output snapshot which has failed. If so, nothing waits for that
+        any more."""
     def report_obstacle(self, reason: str) -> None:
         """The node fails the steps that are running, and then ends this worker."""
     def is_quiet(self) -> bool:
-        """Whether a step is running, and a cut of this moment would go with no call, item or reply."""
+        """Whether a step is running, and an output snapshot of this moment would go with no call, item or reply."""
     def give_up(self) -> None:
-        """On the cut that has been taken, if any. Its outputs go on waiting."""
+        """On the output snapshot that has been taken, if any. Its outputs go on waiting."""
 
     def await_need(self, rest_s: float, delay_s: float) -> bool:
-        """Returns once a cut is wanted, and whether the node has a chain for it. Running steps first get `rest_s`."""
+        """Returns once an output snapshot is wanted, and whether the node has a chain for it. Running steps first get
+        `rest_s`."""
 
     def settle(self, *, is_thorough: bool = False) -> None:
         """Returns once no output is held, or if it `is_thorough` no request at all."""
 
     def cover(self, waits: bool) -> None:
-        """Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind."""
+        """Has an output snapshot taken. If it `waits`, that has then been saved, or else the chain is known to be
+        behind."""
 
     def is_awaited(self) -> bool:
-        """Whether a thread may be waiting for the cut that is due."""
+        """Whether a thread may be waiting for the output snapshot that is due."""
 
-    def wish_for_cut(self) -> None:
+    def want_output_snapshot(self) -> None:
         """Has one taken soon, even if no output needs it."""
 
     def forget_pins(self) -> None:
-        """The next delta does not follow the last cut, so it must read all the stored values that are in use."""
+        """The next delta does not follow the last output snapshot, so it must read all the stored values that are in
+        use."""
 
     def pass_repeat(self) -> bool:
         """If the next output is expected to be one that the log has already, lets that out and returns true."""
@@ -1646,7 +1662,8 @@ class Capturer:
         """How many things the session has named."""
 
     def on_long_step(self, listener: Callable[[], None]) -> None:
-        """It is called between two of the main thread's bytecodes, now and then, while an undeclared step is long."""
+        """It is called between two of the main thread's bytecodes, now and then, while a nondeterministic step is
+        long."""
 
     def remind(self) -> None:
         """Has the main thread call the listener of `on_long_step` soon."""
@@ -1758,10 +1775,12 @@ class TaskContext:
         """The task's replay has read one."""
 
     def report_read_afresh(self) -> None:
-        """The task fails if its replay differs from now on, unless it has a cut in reserve or has asked to go on."""
+        """The task fails if its replay differs from now on, unless it has an output snapshot in reserve or has asked to
+        go on."""
 
     def report_doubt(self) -> None:
-        """Has the work item go on from the cut that it has in reserve, if any. This process is then heard no more."""
+        """Has the work item go on from the output snapshot that it has in reserve, if any. This process is then heard
+        no more."""
 
     def report_divergence(self, reason: str) -> None:
         """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
@@ -1775,7 +1794,7 @@ class TaskContext:
     def keep_recording(self, name: str) -> None:
         """This thread's step has raised. Its node keeps what it would take to run it again, for `upwell replay`."""
 
-    def expect_farewell(self) -> None: ...
+    def expect_shutdown_hook(self) -> None: ...
     def report_outdated(self) -> None: ...
     def report_preparing(self) -> None: ...
     def report_stale_look(self) -> None: ...
@@ -1825,7 +1844,7 @@ class Session:
         """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
 
     def submit(
-        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], reaches_actors: bool = False
+        self, template: Template, args: Outgoing, needs: Sequence[ObjectRef[Any]], reaches_actors: bool = False
     ) -> Any:
         """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
 
@@ -1883,7 +1902,7 @@ class Session:
     def describe(self) -> list[dict[str, Any]]:
         """One dict a node: `id` (hex), `alive`, `host`, `port`, `machine`, `labels`, `resources` and `free`.
 
-        The last two are as in a `Recipe`.
+        The last two are as in a `Template`.
         """
 
     def next_notices(self) -> list[tuple[Literal["stdout", "stderr", "warning", "event"], str, str]] | None:
@@ -1893,7 +1912,7 @@ class Session:
         while no other thread has for some milliseconds.
         """
 
-    def next_order(self) -> Run | Restore | Checkpoint | PastTurns | Farewell | None:
+    def next_order(self) -> Run | Restore | Checkpoint | PastTurns | ShutdownHook | None:
         """One thread takes all the orders. `SessionLost` once the node has hung up.
 
         A thread that waits here leaves the socket to threads that have steps, so that their gets need no hand-off.
@@ -1948,7 +1967,12 @@ class Session:
         """Sends a notice at once. An event is for the driver's library, and its source is its topic."""
 
     def print(
-        self, driver: str, stream: Literal["stdout", "stderr", "event"], source: str, text: str, needs_cut: bool
+        self,
+        driver: str,
+        stream: Literal["stdout", "stderr", "event"],
+        source: str,
+        text: str,
+        needs_output_snapshot: bool,
     ) -> None:
         """The same for what a worker's code has written. It is shown once all that the worker knows is saved."""
 
@@ -1964,7 +1988,7 @@ class Spooler:
 
     @staticmethod
     def keep_tails(streams: list[tuple[int, int, int]]) -> None:
-        """Each is a pipe, its file and an offset. Cuts hold all that follows that, until `take_tails`."""
+        """Each is a pipe, its file and an offset. Output snapshots hold all that follows that, until `take_tails`."""
     @staticmethod
     def take_tails() -> list[bytes]: ...
     @staticmethod
@@ -2067,7 +2091,7 @@ class Resumed:
 
 @final
 class Delta:
-    """What a cut has written, and what that cost."""
+    """What an output snapshot has written, and what that cost."""
 
     size: int
     has_new_needs: bool
@@ -2079,28 +2103,28 @@ class Delta:
     changed_pages: int
 
 @final
-class Cutter:
+class OutputSnapshotter:
     """Makes a chain of deltas that begins at an image of this process. Only one thread may use it at a time."""
 
     has_base: bool
     chain_bytes: int
     requirements: bytes | None
 
-    def __new__(cls, *, compares_all: bool = False) -> Cutter: ...
+    def __new__(cls, *, compares_all: bool = False) -> OutputSnapshotter: ...
     def begin(self, indexes: Sequence[Buffer]) -> None:
         """At the first of these images, however long ago that was captured. The rest are its `needs`.
 
         It may be a sibling's. Given more than the index of a whole one, the first delta has differences from it.
         """
 
-    def cut(self, attachment: bytes = ..., *, gated: Any = None, **options: Any) -> Delta | Resumed:
+    def take(self, attachment: bytes = ..., *, gated: Any = None, **options: Any) -> Delta | Resumed:
         """Finds what has changed since the last. It returns again in each process that is restored from that.
 
         The options are those of `capture_image`. `unchanged_ranges` are `copy_ranges` that it need not read again.
         """
 
     def __buffer__(self, flags: int, /) -> memoryview:
-        """Its last delta, in memory that no cut holds. A view must be released before the next."""
+        """Its last delta, in memory that no output snapshot holds. A view must be released before the next."""
 
     def __release_buffer__(self, view: memoryview, /) -> None: ...
     def end(self) -> None: ...
@@ -2167,7 +2191,7 @@ def open_descriptors() -> list[OpenDescriptor]:
     """It keeps the interpreter's lock."""
 
 def read_without_yielding(path: str) -> bytes:
-    """It keeps the interpreter's lock, so no cut finds the file open, and no fork inherits it."""
+    """It keeps the interpreter's lock, so no output snapshot finds the file open, and no fork inherits it."""
 
 def birth_ns(fd: int) -> int | None: ...
 def inode_of(descriptor: int) -> int | None: ...

@@ -25,7 +25,7 @@ PLACES = {
     "_ids": "upwell._core.ids",
     "_interface": "upwell._remote.interface",
     "_jobs": "upwell._commands.jobs",
-    "_likeness": "upwell._core.likeness",
+    "_likeness": "upwell._core.structural_diff",
     "_method": "upwell._remote.method",
     "_objects": "upwell._core.objects",
     "_process": "upwell._core.process",

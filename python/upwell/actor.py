@@ -112,12 +112,12 @@ class ActorClass(Remote, Generic[_Instance]):
         if _actor_launch_hook:
             placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
         on_divergence = options.get("on_divergence", attachment.program.on_divergence)
-        recipe = process.engine.Recipe.actor(
+        template = process.engine.Template.actor(
             self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
-            placed.wishes,
+            placed.constraints,
             environments.tenant_of(placed.attachment.program),
             extras.crashes_in_a_row(options),
             on_divergence,
@@ -125,13 +125,13 @@ class ActorClass(Remote, Generic[_Instance]):
             (names.key(names.ACTOR, name, options.get("namespace")), listing) if name else None,
             is_detached,
         )
-        recipe = extras.for_actor(recipe, options, self._code.target, concurrency)
+        template = extras.for_actor(template, options, self._code.target, concurrency)
         checkpoint = options.get("checkpoint") or "auto"
         settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
         settings = settings._replace(
             keeps_no_history=extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
         )
-        actor, claim = attachment.session.submit(recipe, *pack(self.__name__, (settings, *args), kwargs))
+        actor, claim = attachment.session.submit(template, *pack(self.__name__, (settings, *args), kwargs))
         if claim is not None and not names.is_won(claim):
             raise ActorAlreadyExistsError(
                 f"The name {name} (namespace={options.get('namespace')}) is already taken. "

@@ -11,7 +11,7 @@ from upwell._core.code import Code, name_of
 from upwell._core.process import Attachment, process, thread
 from upwell._core.sources import storing
 from upwell._core.submission import Remote, has_handles, needs_handles, pack, submit_many
-from upwell._native import Recipe, pickle_simple
+from upwell._native import Template, pickle_simple
 from upwell._remote import extras, option_parsing, placement
 from upwell._remote.signature import Signature, parameters_of
 
@@ -21,8 +21,8 @@ _task_launch_hook: Callable[..., None] | None = None
 class RemoteFunction(Remote):
     """What `@remote` makes of a function."""
 
-    # The recipe, with the program's token and the revision of its sources.
-    _prepared: tuple[str, int, Recipe] | None = None
+    # The template, with the program's token and the revision of its sources.
+    _prepared: tuple[str, int, Template] | None = None
 
     def __init__(self, code: Code, options: option_parsing.Options, signature: Signature | None = None) -> None:
         function = code.target
@@ -47,7 +47,7 @@ class RemoteFunction(Remote):
             attachment = storing.attached_for_new_job()
         prepared = self._prepared
         if prepared is None or prepared[0] != attachment.program.token or prepared[1] != storing.revision:
-            prepared = self._prepared = attachment.program.token, storing.revision, self._recipe(attachment)
+            prepared = self._prepared = attachment.program.token, storing.revision, self._template(attachment)
         # Were such a task run anew for a little nondeterminism in its arguments, its calls would be applied twice.
         is_like_a_call = process.is_worker and self._code.reaches_actors
         if not kwargs and (simple := pickle_simple(args)):
@@ -77,24 +77,24 @@ class RemoteFunction(Remote):
     def _default_options(self) -> option_parsing.Options:
         return dict(self._options)
 
-    def _recipe(self, attachment: Attachment) -> Recipe:
+    def _template(self, attachment: Attachment) -> Template:
         options = self._options
         placed = placement.place_task(self.__name__, options, attachment)
         if _task_launch_hook:
             placement.tell_launch_hook(_task_launch_hook, self._code.target, placed)
-        recipe = process.engine.Recipe.task(
+        template = process.engine.Template.task(
             options.get("name") or self.__name__,
             self._code.ref(placed.attachment),
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
-            placed.wishes,
+            placed.constraints,
             environments.tenant_of(placed.attachment.program, keeps_gpus=extras.keeps_gpu_worker(options)),
             options.get("max_retries", option_parsing.DEFAULT_RETRIES),
             options.get("on_divergence", attachment.program.on_divergence),
             options.get("deterministic", False),
             self._returns,
         )
-        return extras.for_task(recipe, options, extras.is_generator(self._code.target))
+        return extras.for_task(template, options, extras.is_generator(self._code.target))
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__

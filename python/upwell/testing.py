@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core import errors
 from upwell._core.code import Code, Parcel
-from upwell._core.likeness import Likeness, describe, differing_paths, likenesses
 from upwell._core.objects import get
 from upwell._core.process import attached
 from upwell._core.serialization import received
+from upwell._core.structural_diff import Leaf, describe, differing_paths, leaves
 from upwell._decorator import remote
 from upwell._native import InputLog, Recorder
 from upwell._worker.checkpoint.pickle import actor_state, origins
@@ -78,7 +78,7 @@ def check_replay(
                 raise ReplayDiverged(message, place, call, what)
 
 
-def _difference(before: dict[str, Likeness], after: dict[str, Likeness], *, is_call: bool) -> str | None:
+def _difference(before: dict[str, Leaf], after: dict[str, Leaf], *, is_call: bool) -> str | None:
     return next((what for what in differing_paths(before, after) if is_call or not what.startswith(_REPLY)), None)
 
 
@@ -106,7 +106,7 @@ class _Probe:
             seen += [self._call(input_logs[done], *call) for call in self._script[done : done + 1]]
         return seen, saved, [input_log.take() for input_log in input_logs]
 
-    def replay(self, checkpoint: Any, done: int, input_logs: list[bytes]) -> list[dict[str, Likeness]]:
+    def replay(self, checkpoint: Any, done: int, input_logs: list[bytes]) -> list[dict[str, Leaf]]:
         self._instance = actor_state.revive(self._load(), self._checkpointer.load(checkpoint))
         rest = zip(input_logs[done:], self._script[done:], strict=True)
         return [self._look(None), *(self._call(InputLog(input_log), *call) for input_log, call in rest)]
@@ -124,7 +124,7 @@ class _Probe:
         except Exception as error:
             return str(error)
 
-    def _call(self, input_log: InputLog, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
+    def _call(self, input_log: InputLog, name: str, args: tuple[Any, ...]) -> dict[str, Leaf]:
         method = getattr(self._instance, name)
         Recorder.mount(input_log)
         try:
@@ -134,6 +134,6 @@ class _Probe:
         finally:
             Recorder.mount(None)
 
-    def _look(self, reply: Any) -> dict[str, Likeness]:
+    def _look(self, reply: Any) -> dict[str, Leaf]:
         ignore = set(self._ignore)
-        return likenesses(_REPLY, reply, ignore) | likenesses("self", self._instance, ignore)
+        return leaves(_REPLY, reply, ignore) | leaves("self", self._instance, ignore)

@@ -1,4 +1,5 @@
-"""Threads and coroutines have cuts only from an event that their turns do not hold, until their next image."""
+"""Threads and coroutines have output snapshots only from an event that their turns do not hold, until their next
+image."""
 
 import asyncio
 import contextlib
@@ -22,12 +23,14 @@ KILLS = 6
 
 @pytest.fixture
 def trace(own_cluster, tmp_path, monkeypatch):
-    """Gives the lines in which workers have said that their cuts begin or end."""
+    """Gives the lines in which workers have said that their output snapshots begin or end."""
     (folder := tmp_path / "trace").mkdir()
     monkeypatch.setenv("UPWELL_TRACE_NOISE", str(folder))
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address, namespace="escapes")
-    return lambda: [it for file in folder.iterdir() for it in file.read_text().splitlines() if it.startswith("Cuts")]
+    return lambda: [
+        it for file in folder.iterdir() for it in file.read_text().splitlines() if it.startswith("Output snapshots")
+    ]
 
 
 class Chain:
@@ -97,7 +100,7 @@ class Async:
         return number + 1
 
 
-def test_coroutines_need_no_cuts(trace):
+def test_coroutines_need_no_output_snapshots(trace):
     actor = Async.remote()
     assert [get(actor.next.remote(it)) for it in range(100)] == list(range(1, 101))
     upwell.kill(actor, no_restart=False)
@@ -106,17 +109,17 @@ def test_coroutines_need_no_cuts(trace):
 
 
 @pytest.mark.parametrize("cls", [Batcher, Threaded])
-def test_no_row_is_lost_or_repeated_in_a_storm_of_kills_as_cuts_begin_and_end(trace, cls):
+def test_no_row_is_lost_or_repeated_in_a_storm_of_kills_as_output_snapshots_begin_and_end(trace, cls):
     def call_some():
         return [actor.call.remote(len(rows) + it) for it in range(6)]
 
     actor, rows = cls.remote(), []
     for kill in range(KILLS):
         if kill % 2 == 0:
-            ends = trace().count("Cuts end")
+            ends = trace().count("Output snapshots end")
             actor.escape_soon.remote()
             rows += get(call_some())
-        while kill % 3 == 0 and trace().count("Cuts end") == ends:
+        while kill % 3 == 0 and trace().count("Output snapshots end") == ends:
             rows += get(call_some())
         for _ in range(random.randrange(40)):
             rows += get(call_some())
@@ -197,7 +200,7 @@ def test_nor_is_a_scripts(trace, own_cluster, tmp_path, kind):
     for kill in range(KILLS):
         await_rows(random.randrange(20, 200))
         if kill == 2 and kind == "thread":
-            until(lambda: "Cuts end" in trace())
+            until(lambda: "Output snapshots end" in trace())
         until(lambda: kill_script(own_cluster))
     await_rows(20)
     (out / "stop").touch()
@@ -277,7 +280,7 @@ def test_an_awaited_value_is_unpickled_in_a_turn(on_cluster):
     assert get(Awaiter.remote().is_unpickled_on_loop.remote([upwell.put(Traveller())]))
 
 
-def test_an_actor_that_is_never_at_rest_comes_to_have_cuts(trace):
+def test_an_actor_that_is_never_at_rest_comes_to_have_output_snapshots(trace):
     actor = Awaiter.remote()
     actor.poll_for_ever.remote()
     until(lambda: any("never at rest" in it for it in trace()))
@@ -319,12 +322,12 @@ with tempfile.TemporaryDirectory() as scratch:
 """
 
 
-def test_one_unrecorded_operation_gives_a_script_cuts_only_until_a_savepoint(trace, own_cluster, tmp_path):
+def test_one_unrecorded_operation_gives_a_script_output_snapshots_only_until_a_savepoint(trace, own_cluster, tmp_path):
     book = Book.options(name="book").remote()
     get(book.read.remote())
     (script := tmp_path / "script.py").write_text(ODD_SCRIPT)
     job = own_cluster.command("submit", str(script), str(stop := tmp_path / "stop")).strip()
-    until(lambda: "Cuts end" in trace())
+    until(lambda: "Output snapshots end" in trace())
     enough = len(get(book.read.remote())) + 100
     until(lambda: len(get(book.read.remote())) > enough)
     until(lambda: kill_script(own_cluster))

@@ -16,15 +16,17 @@ class Forker:
         from upwell._core.process import process, thread
         from upwell._worker.replay import entropy
 
-        cuts, real = process.end_cuts.__self__, entropy.draw
+        output_snapshots, real = process.end_output_snapshots.__self__, entropy.draw
 
         def draw_for_child(*args):
             """It comes after the fork has passed the gate."""
             entropy.draw = real
-            cuts._cover(False) if kind == "cut" else cuts._obstacle.__self__._interrupt(thread.run)
+            output_snapshots._cover(False) if kind == "cut" else output_snapshots._obstacle.__self__._interrupt(
+                thread.run
+            )
             return real(*args)
 
-        cuts.take_now()
+        output_snapshots.take_now()
         entropy.draw = draw_for_child
         pid, master = pty.fork()
         if not pid:

@@ -11,7 +11,7 @@ import pytest
 
 import upwell
 from support import on_node, once_exists, until
-from upwell._worker.checkpoint.image.cuts import THREAD_NAME
+from upwell._worker.checkpoint.image.output_snapshots import THREAD_NAME
 
 MODULE = """
 import collections, contextvars, ctypes, functools, logging, os, pathlib, random, re, string, time
@@ -138,7 +138,8 @@ def tell(ledger, read, gate=()):
 def thread_names():
     names = []
     for path in Path("/proc/self/task").glob("*/comm"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The one that takes cuts never ends.
+        # The one that takes output snapshots never ends.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             names.append(path.read_text().strip())
     return names
 
@@ -206,7 +207,7 @@ def test_a_second_task_keeps_what_its_code_does_not_name(idle_testbed, episodes,
     assert kill_amid_last(idle_testbed, tmp_path / "go", play, [read], earlier=1) == ([1, 2], [1, 2])
 
 
-def test_another_functions_variable_and_an_imports_setting_cost_no_cuts(episodes, tmp_path):
+def test_another_functions_variable_and_an_imports_setting_cost_no_output_snapshots(episodes, tmp_path):
     (tmp_path / "terse.py").write_text("import numpy\nnumpy.set_printoptions(precision=3)\n")
 
     def play(ledger):
@@ -226,7 +227,7 @@ def test_so_does_one_that_is_given_an_instance(idle_testbed, episodes, tmp_path)
     assert kill_amid_last(idle_testbed, tmp_path / "go", play, [episodes.Player()], earlier=1) == ([1, 2], [1, 2])
 
 
-def test_a_task_that_only_reads_its_variables_takes_no_cuts(episodes, tmp_path):
+def test_a_task_that_only_reads_its_variables_takes_no_output_snapshots(episodes, tmp_path):
     (tmp_path / "stamped.py").write_text("import time\nSTARTED, STEPS = time.time(), 200\n")
     read = episodes.only_read
 

@@ -179,7 +179,9 @@ def test_a_request_that_shows_an_address_in_any_encoding_is_sent_once(testbed, f
 
 
 @pytest.mark.parametrize("work", [post_by_http_client, post_by_httpx, post_by_a_socket])
-def test_a_task_that_can_have_no_cut_fails_rather_than_send_another_version_of_a_request(testbed, folder, work):
+def test_a_task_that_can_have_no_output_snapshot_fails_rather_than_send_another_version_of_a_request(
+    testbed, folder, work
+):
     no_images = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "inf"}}
     with serving(http.server.ThreadingHTTPServer, Orders) as server:
         with pytest.raises(NondeterminismError, match="another request"):

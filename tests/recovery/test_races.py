@@ -139,7 +139,7 @@ def test_so_does_a_task(on_cluster, tmp_path, race):
     assert get(next(items)) == shown
 
 
-def test_so_does_one_whose_cuts_begin_at_the_base_of_an_earlier_task(own_cluster, tmp_path):
+def test_so_does_one_whose_output_snapshots_begin_at_the_base_of_an_earlier_task(own_cluster, tmp_path):
     @remote
     def show_twice(arrays, pauses):
         by_threads(order := [])
@@ -157,7 +157,7 @@ def test_so_does_one_whose_cuts_begin_at_the_base_of_an_earlier_task(own_cluster
     assert get(next(items)) == shown
 
 
-def test_so_does_one_whose_cuts_go_on_from_the_deltas_of_earlier_tasks(own_cluster, tmp_path):
+def test_so_does_one_whose_output_snapshots_go_on_from_the_deltas_of_earlier_tasks(own_cluster, tmp_path):
     @remote
     def show_twice(pauses):
         by_threads(orders := vars(sys).setdefault("orders", []))
@@ -175,7 +175,7 @@ def test_so_does_one_whose_cuts_go_on_from_the_deltas_of_earlier_tasks(own_clust
     assert get(next(items)) == shown
 
 
-def test_a_task_whose_threads_only_wait_for_refs_has_no_cuts_and_fails_if_it_differs(own_cluster, tmp_path):
+def test_a_task_whose_threads_only_wait_for_refs_has_no_output_snapshots_and_fails_if_it_differs(own_cluster, tmp_path):
     @remote
     def show_twice():
         never = remote(num_cpus=0)(lambda: time.sleep(600)).remote()
@@ -197,15 +197,15 @@ def test_a_task_whose_threads_only_wait_for_refs_has_no_cuts_and_fails_if_it_dif
 
 def test_a_pool_that_an_earlier_task_has_left_counts_only_if_it_is_used(own_cluster):
     @remote
-    def count_cuts(race):
-        before = upwell._core.process.process.cuts_tried
+    def count_output_snapshots(race):
+        before = upwell._core.process.process.output_snapshots_tried
         race([])
         get(remote(num_cpus=0)(lambda: None).remote())
-        return hasattr(sys, "lasting_pool"), upwell._core.process.process.cuts_tried > before
+        return hasattr(sys, "lasting_pool"), upwell._core.process.process.output_snapshots_tried > before
 
     own_cluster.up(3, 1)
     upwell.init(own_cluster.address)
-    count = count_cuts.options(**on_node(here())).remote
+    count = count_output_snapshots.options(**on_node(here())).remote
     assert get(count(by_a_lasting_pool)) == (True, True)
     until(lambda: get(count(len)) == (True, False))
     assert [get(count(by_a_lasting_pool)) for _ in range(3)] == [(True, True)] * 3

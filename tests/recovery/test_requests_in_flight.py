@@ -1,4 +1,4 @@
-"""HTTP requests that are under way at a cut, from which their actor then goes on."""
+"""HTTP requests that are under way at an output snapshot, from which their actor then goes on."""
 
 import asyncio
 import select

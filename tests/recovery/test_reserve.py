@@ -1,4 +1,4 @@
-"""Jobs whose replays differ, and which then go on from a cut that was kept in reserve."""
+"""Jobs whose replays differ, and which then go on from an output snapshot that was kept in reserve."""
 
 import asyncio
 import ctypes

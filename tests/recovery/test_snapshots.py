@@ -283,7 +283,7 @@ def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_
             return self.readings
 
         def reference(self):
-            return next(it._reference or it._base for it in gc.get_objects() if type(it).__name__ == "Cuts")
+            return next(it._reference or it._base for it in gc.get_objects() if type(it).__name__ == "OutputSnapshots")
 
     idle_testbed.start()
     placed, seen = Racer.options(**on_node(node := idle_testbed.cluster.other_node()["id"], soft=True)), {}

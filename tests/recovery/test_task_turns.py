@@ -1,4 +1,5 @@
-"""A task that keeps making calls beside its threads needs no cuts, and its races are replayed as they first went."""
+"""A task that keeps making calls beside its threads needs no output snapshots, and its races are replayed as they first
+went."""
 
 import _thread
 import contextlib
@@ -157,24 +158,24 @@ def kill_racer(cluster):
 
 
 @pytest.mark.parametrize("style", [by_queue, by_pool, by_brief_threads])
-def test_no_row_is_lost_or_repeated_through_kills_without_cuts(trace, own_cluster, style):  # noqa: F811
+def test_no_row_is_lost_or_repeated_through_kills_without_output_snapshots(trace, own_cluster, style):  # noqa: F811
     def await_rows(more):
         enough = get(referee.count.remote()) + more
         until(lambda: get(referee.count.remote()) >= enough or upwell.wait([done], timeout=0)[0])
 
-    def await_end_of_cuts(earlier):
-        until(lambda: trace().count("Cuts end") > earlier or upwell.wait([done], timeout=0)[0])
+    def await_end_of_output_snapshots(earlier):
+        until(lambda: trace().count("Output snapshots end") > earlier or upwell.wait([done], timeout=0)[0])
 
     referee = Referee.remote()
     done = run_race.options(max_retries=-1).remote(style, referee)
-    await_end_of_cuts(0)
+    await_end_of_output_snapshots(0)
     for order in None, "escape", "spin":
         if order:
-            ends = trace().count("Cuts end")
+            ends = trace().count("Output snapshots end")
             referee.give.remote(order)
             await_rows(20)
             kill_racer(own_cluster)
-            await_end_of_cuts(ends)
+            await_end_of_output_snapshots(ends)
         for _ in range(KILLS):
             await_rows(random.randrange(50, 300))
             kill_racer(own_cluster)
@@ -184,7 +185,7 @@ def test_no_row_is_lost_or_repeated_through_kills_without_cuts(trace, own_cluste
     assert max(rows)[::2] == last
 
 
-def test_a_thread_that_takes_no_turns_keeps_the_cuts(trace, own_cluster):  # noqa: F811
+def test_a_thread_that_takes_no_turns_keeps_the_output_snapshots(trace, own_cluster):  # noqa: F811
     referee = Referee.remote()
     done = run_race.options(max_retries=-1).remote(beside_a_bare_thread, referee)
     until(lambda: get(referee.count.remote()) >= 400)
@@ -192,7 +193,7 @@ def test_a_thread_that_takes_no_turns_keeps_the_cuts(trace, own_cluster):  # noq
     referee.give.remote("stop")
     get(done)
     assert_whole(get(referee.read.remote()))
-    assert "Cuts end" not in trace()
+    assert "Output snapshots end" not in trace()
 
 
 @pytest.fixture
@@ -214,13 +215,13 @@ def run_race_with_inheritance(book):
     return len(heirloom.numbers)
 
 
-def test_what_a_task_has_inherited_needs_cuts_only_until_a_savepoint(heirloom, trace, own_cluster):  # noqa: F811
+def test_what_a_task_has_inherited_needs_output_snapshots_only_until_a_savepoint(heirloom, trace, own_cluster):  # noqa: F811
     task = run_race_with_inheritance.options(**on_node(here(), soft=True))
     for earlier in range(2):
         referee = Referee.remote()
         get([task.remote(None) for _ in range(50)])
         done = task.remote(referee)
-        until(lambda: trace().count("Cuts end") > earlier)  # noqa: B023
+        until(lambda: trace().count("Output snapshots end") > earlier)  # noqa: B023
         enough = get(referee.count.remote()) + 100
         until(lambda: get(referee.count.remote()) > enough)  # noqa: B023
         if earlier:
@@ -248,8 +249,8 @@ def produce_beside_a_slow_reader(referee):
     reader.join()
 
 
-def test_a_reader_of_slow_tasks_does_not_keep_the_cuts(trace):  # noqa: F811
+def test_a_reader_of_slow_tasks_does_not_keep_the_output_snapshots(trace):  # noqa: F811
     done = produce_beside_a_slow_reader.remote(referee := Referee.remote())
-    until(lambda: "Cuts end" in trace())
+    until(lambda: "Output snapshots end" in trace())
     referee.give.remote("stop")
     get(done)

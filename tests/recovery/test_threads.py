@@ -43,7 +43,7 @@ class Replayed:
     """It cannot rest in a checkpoint, so all that it does is replayed."""
 
     __upwell_stateless__ = ()
-    """A class with a hint for its pickles takes no cuts."""
+    """A class with a hint for its pickles takes no output snapshots."""
 
     def never_rest(self):
         def wait_for_ever():

@@ -26,7 +26,7 @@ from upwell import get, remote
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
 DIARY = """
 import ctypes, os, sys
-place = 0x2880_0000_0000  # Where Go may put its heap, and the engine keeps room for cuts.
+place = 0x2880_0000_0000  # Where Go may put its heap, and the engine keeps room for output_snapshots.
 ctypes.CDLL(None).mmap(ctypes.c_void_p(place), 4096, 3, 0x32, -1, 0)
 diary, count = [], ctypes.c_int.from_address(place)
 for _ in sys.stdin:
@@ -291,12 +291,12 @@ def test_an_actors_children_come_back_as_they_were(on_cluster, tmp_path, subject
     assert beginnings(tmp_path) == 1
 
 
-def test_a_thread_that_waits_for_a_child_keeps_no_cut_in_reserve(on_cluster, tmp_path):
-    def begin_cuts(_self):
+def test_a_thread_that_waits_for_a_child_keeps_no_output_snapshot_in_reserve(on_cluster, tmp_path):
+    def begin_output_snapshots(_self):
         threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
 
     keeper = Keeper.remote("Pool", tmp_path)
-    get(keeper.__ray_call__.remote(begin_cuts))
+    get(keeper.__ray_call__.remote(begin_output_snapshots))
     diary = step(keeper, [])
     get(keeper.__ray_call__.remote(lambda _: sign(tmp_path)))
     kill_process_of(keeper, tmp_path)

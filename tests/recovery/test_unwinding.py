@@ -259,7 +259,7 @@ def test_a_loop_that_is_slow_to_be_made_is_not_taken_for_a_thread_of_the_failed_
 
 
 @pytest.mark.parametrize("is_task", [False, True])
-def test_a_coroutine_that_the_last_cut_found_on_its_way_to_a_crash_is_stopped_there(is_task):
+def test_a_coroutine_that_the_last_output_snapshot_found_on_its_way_to_a_crash_is_stopped_there(is_task):
     @remote(**NO_RETRIES)
     class Server:
         async def spoil(self, book):

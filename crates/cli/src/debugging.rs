@@ -125,7 +125,7 @@ fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
     let mut words = under.chain(python.unbuffered("upwell._worker.offline_replay"));
     let program = PathBuf::from(words.next().expect("Python is among them"));
     let mut command = Command::new(&program);
-    let manner = if args.step {
+    let mode = if args.step {
         "step"
     } else if args.no_debugger {
         "run"
@@ -133,7 +133,7 @@ fn replay(args: &Replay, python: &Python) -> Result<(), Error> {
         "post-mortem"
     };
     command.args(words).env("UPWELL_SOCKET", socket);
-    command.env("UPWELL_REPLAY", format!("{manner} {}", playback.failed.result(0))).env_remove("UPWELL_ADDRESS");
+    command.env("UPWELL_REPLAY", format!("{mode} {}", playback.failed.result(0))).env_remove("UPWELL_ADDRESS");
     command.envs(WORKER_ENVIRONMENT.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     command.env_remove("UPWELL_REAL_FILES").envs(args.real_files.then_some(("UPWELL_REAL_FILES", "1")));
     let mut worker = command.spawn().at(&program)?;

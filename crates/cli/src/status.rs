@@ -6,7 +6,7 @@ use serde::Serialize;
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
 use upwell_protocol::{
-    ABANDONED_LABEL, Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Room, Status, UNIT, View,
+    ABANDONED_LABEL, Counts, DiskSpace, Duty, NO_INTERCEPTION_LABEL, NodeId, Outage, Peer, Room, Status, UNIT, View,
 };
 
 use crate::cluster::{Cluster, LocalNode};
@@ -238,7 +238,7 @@ impl<'a> Account<'a> {
             roles: self.roles(node.id, answer.is_some()),
             disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
             disk_is_full: self.is_disk_full(node.id),
-            no_net: self.label(node.id, NO_NET_LABEL),
+            no_net: self.label(node.id, NO_INTERCEPTION_LABEL),
             abandoned: self.label(node.id, ABANDONED_LABEL),
             slow: self.slow(node.id),
             counts: answer.map(|status| status.counts),
@@ -266,7 +266,7 @@ impl<'a> Account<'a> {
             roles: self.roles(id, member.alive),
             disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
             disk_is_full: self.is_disk_full(id),
-            no_net: self.label(id, NO_NET_LABEL),
+            no_net: self.label(id, NO_INTERCEPTION_LABEL),
             abandoned: self.label(id, ABANDONED_LABEL),
             slow: self.slow(id),
             counts: self.answers.get(&id).map(|status| status.counts),

@@ -19,7 +19,7 @@ mod worker;
 pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
 pub use inputs::{
-    Clock, Entry, Handed, Handover, InputFormats, NativeReading, OwnInputLog, Recorder, Site, Usage, identify, stint,
+    Clock, Entry, Handed, Handover, InputFormats, NativeReading, OwnInputLog, Recorder, Site, Usage, identify, span,
     tally,
 };
 pub use session::{RECONNECT_TIMEOUT, Session};
@@ -32,7 +32,7 @@ pub use upwell_session::{CaptureStage, Delivery, Order};
 pub use values::digest::{digest, op as pickle_opcodes, stand_in};
 pub use values::lease::Ref;
 pub use values::payload::{Incoming, Outcome, Outgoing};
-pub use values::recipe::Recipe;
+pub use values::template::Template;
 pub use worker::capturer::{Capturer, Holdings};
 pub use worker::gate::{Gate, Sealed};
 pub use worker::task_context::TaskContext;

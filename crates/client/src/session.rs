@@ -37,7 +37,7 @@ use crate::transport::dial::Dialled;
 use crate::values::lease::Lease;
 use crate::values::payload::ARGS_ELSEWHERE;
 use crate::worker::hand_off;
-use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
+use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Ref, Template};
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -121,26 +121,26 @@ impl Session {
     pub fn submit(
         &self,
         host: &impl Host,
-        recipe: &Recipe,
+        template: &Template,
         args: &Outgoing,
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
-        self.submit_as(host, recipe, args, needs, false)
+        self.submit_as(host, template, args, needs, false)
     }
 
     /// A task that `reaches_actors` is given a [call site](upwell_protocol::session::CallSite), as a call is.
     pub fn submit_as(
         &self,
         host: &impl Host,
-        recipe: &Recipe,
+        template: &Template,
         args: &Outgoing,
         needs: &[ObjectId],
         reaches_actors: bool,
     ) -> Result<Vec<Ref>, Error> {
-        if let Some(target) = &recipe.target {
+        if let Some(target) = &template.target {
             self.id_of(target)?;
         }
-        require(recipe.returns <= MAX_RETURNS, Invalid::ResultCount(recipe.returns as usize))?;
+        require(template.returns <= MAX_RETURNS, Invalid::ResultCount(template.returns as usize))?;
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
         let digest = self.submitter.digest(host, args);
         let is_set_aside = self.pace(host, if is_large { ARGS_ELSEWHERE.len() } else { args.size_bytes() })?;
@@ -157,16 +157,16 @@ impl Session {
             }
             None => (args.to_bytes(), args.distinct_refs()),
         };
-        let digest = recipe.digest(digest, needs);
+        let digest = template.digest(digest, needs);
         let site =
-            (self.submitter.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), reaches_actors)).flatten();
+            (self.submitter.role == Role::Worker).then(|| template.site(|it| host.stack(it), reaches_actors)).flatten();
         let making = self.lease.begin_making();
         let made = self.submitter.make(host, Purpose::Shown, Vec::new(), |id, program| {
-            let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
+            let mut spec = Spec { args, refs, ..template.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
             Op::Submit { spec: Arc::new(spec), digest, site }
         })?;
-        let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
+        let refs = template.creates(made.id).map(|id| self.own(&made, id)).collect();
         drop(making);
         self.submitter.settle(host, made)?;
         match elsewhere.filter(|_| made.needs_save && self.submitter.contexts.get().open_batches == 0) {
@@ -416,7 +416,7 @@ impl Session {
 
     /// A named actor, and its name's handle.
     pub fn lookup(&self, host: &impl Host, key: String) -> Result<Result<(Ref, Bytes), Failure>, Error> {
-        let bytes = match self.inquire(host, &Recipe::lookup(key))? {
+        let bytes = match self.inquire(host, &Template::lookup(key))? {
             Ok(bytes) => bytes,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -435,7 +435,7 @@ impl Session {
     }
 
     /// Submits a question that the engine answers itself, and waits for the answer.
-    pub fn inquire(&self, host: &impl Host, question: &Recipe) -> Result<Result<Bytes, Failure>, Error> {
+    pub fn inquire(&self, host: &impl Host, question: &Template) -> Result<Result<Bytes, Failure>, Error> {
         let result = self.submit(host, question, &Outgoing::default(), &[])?;
         Ok(self.fetch_one(host, result[0].id())?.body)
     }

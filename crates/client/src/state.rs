@@ -198,7 +198,8 @@ impl State {
         self.staged.iter().any(|blob| !self.session.is_holding(*blob))
     }
 
-    /// In a process that has been restored from a cut. Its threads may be asleep on the connection that it had.
+    /// In a process that has been restored from an output snapshot. Its threads may be asleep on the connection that it
+    /// had.
     pub fn go_on_with(&mut self, connection: Connection) -> io::Result<()> {
         self.waiters.bell.renew()?;
         self.former_memories.extend(self.memory().as_ref().map(Arc::downgrade));
@@ -358,7 +359,7 @@ impl State {
     pub fn may_lead(&self, want: Want) -> bool {
         match want {
             Want::Order => self.session.work().is_idle(),
-            Want::Heard(session::Want::Cut | session::Want::CutOrLapse) => false,
+            Want::Heard(session::Want::OutputSnapshot | session::Want::OutputSnapshotOrLapse) => false,
             Want::Notice | Want::Heard(session::Want::Release | session::Want::Passed(_)) => false,
             _ => true,
         }

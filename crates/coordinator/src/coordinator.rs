@@ -11,11 +11,11 @@ use upwell_protocol::{
 
 use crate::clock::Clock;
 use crate::cluster_state::ClusterState;
-use crate::courier::Courier;
 use crate::disk::{Caveats, Record};
 use crate::genesis::{GENESIS, genesis};
 use crate::joining::Joining;
 use crate::leader::Leader;
+use crate::leader_route::LeaderRoute;
 use crate::outbox::{Event, Outbox};
 use crate::petitions::Petitions;
 use crate::probation::Probation;
@@ -52,7 +52,7 @@ pub struct Coordinator {
     logged_leader: Option<NodeId>,
     /// Where nodes of other histories have been logged.
     logged_strangers: BTreeSet<SocketAddr>,
-    courier: Courier,
+    leader_route: LeaderRoute,
     relay: Relay,
     petitions: Petitions,
     probation: Probation,
@@ -108,7 +108,7 @@ impl Coordinator {
             view: None,
             logged_leader: None,
             logged_strangers: BTreeSet::new(),
-            courier: Courier::default(),
+            leader_route: LeaderRoute::default(),
             relay: Relay::default(),
             petitions: Petitions::default(),
             probation: Probation::default(),
@@ -146,7 +146,10 @@ impl Coordinator {
         self.role.handle_refused(now, self.info.peer, peer, &mut self.outbox);
         // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
         let is_watched = matches!(&self.membership, Membership::Member(watch) if watch.includes(peer));
-        if (is_watched || self.role.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address) {
+        if (is_watched || self.role.leader.is_some())
+            && self.view.is_some()
+            && self.leader_route.may_report(now, address)
+        {
             self.request(now, Request::Suspect(peer));
         }
     }
@@ -637,8 +640,14 @@ impl Coordinator {
 
     fn request(&mut self, now: Time, request: Request) {
         let Some(state) = self.cluster_state.state() else { return };
-        let route =
-            self.courier.route(now, &request, state, self.leader_peer(), self.role.leader.is_some(), &mut self.random);
+        let route = self.leader_route.route(
+            now,
+            &request,
+            state,
+            self.leader_peer(),
+            self.role.leader.is_some(),
+            &mut self.random,
+        );
         for peer in route {
             self.outbox.send(peer.address, Body::Request { request: request.clone(), forwarded: false });
         }
@@ -727,7 +736,7 @@ impl Coordinator {
             self.role.handle_raft_group(now, &self.info, state, &mut self.random);
         }
         self.aligned = state.position();
-        self.courier.handle_news();
+        self.leader_route.handle_news();
 
         let is_on_record = state.view.members.get(&me.node).is_some_and(|member| member.info.peer == me);
         let is_alive = topology::is_living(&state.view, me);

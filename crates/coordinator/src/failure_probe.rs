@@ -1,5 +1,5 @@
 //! The leader's part in failure detection. A node is dead if a neighbour reports it and it answers the leader
-//! neither directly nor through its `go_betweens`.
+//! neither directly nor through its `relays`.
 //!
 //! A refused connection may be a firewall's. So it only shortens the wait, once too few ways are left for an answer.
 //!
@@ -16,7 +16,7 @@ use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{Duration, Peer, Time, Timeouts};
 
 use crate::delays::{self, Delays};
-use crate::{go_betweens, outbox::Outbox, topology};
+use crate::{outbox::Outbox, relays, topology};
 
 /// How often a suspect is asked before the leader's timeout ends.
 const PINGS: u32 = 12;
@@ -135,7 +135,7 @@ impl FailureProbe {
         let refusing: BTreeSet<_> = refusing.map(|(peer, _)| *peer).collect();
         for (peer, case) in self.cases.iter_mut().filter(|(peer, _)| refusing.contains(peer)) {
             let may_answer = |voter: &Peer| !case.has_refused.contains(voter) && !refusing.contains(voter);
-            if case.convicted.is_none() && !go_betweens::are_enough(raft_group, me, *peer, may_answer) {
+            if case.convicted.is_none() && !relays::are_enough(raft_group, me, *peer, may_answer) {
                 case.convicted = Some(now);
                 self.unlogged.push(LogEvent::Refused { suspect: *peer, after: now - case.opened });
             }
@@ -199,7 +199,7 @@ impl FailureProbe {
             pinged.insert(*peer);
             let is_long_silent = case.matters() && now - case.opened >= timeouts.verdict() / WIDEN_AFTER_ONE_IN;
             let takes_detours = is_long_silent || case.has_refused.contains(&me);
-            for voter in go_betweens::candidates(raft_group, me, *peer).filter(|_| takes_detours) {
+            for voter in relays::candidates(raft_group, me, *peer).filter(|_| takes_detours) {
                 outbox.send(voter.address, Body::Detour { leader: me, suspect: *peer, is_answered: false });
             }
             if case.control_time(me, raft_group).is_none() {

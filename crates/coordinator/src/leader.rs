@@ -11,8 +11,8 @@ use upwell_protocol::{
     earliest,
 };
 
-use crate::go_betweens::GoBetweens;
 use crate::plan::{self, Draft, Evictions, ReplicaReport, ReplicaReports, Usages};
+use crate::relays::Relays;
 use crate::{
     delays::Delays, failure_probe::FailureProbe, outbox::Outbox, petitions, slow_copies::SlowCopies, topology,
 };
@@ -26,7 +26,7 @@ pub(crate) struct Leader {
     me: Peer,
     timeouts: Timeouts,
     failure_probe: FailureProbe,
-    go_betweens: GoBetweens,
+    relays: Relays,
     slow_copies: SlowCopies,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
     withdrawals: Vec<(Peer, Duty)>,
@@ -53,7 +53,7 @@ impl Leader {
             me,
             timeouts,
             failure_probe,
-            go_betweens: GoBetweens::default(),
+            relays: Relays::default(),
             slow_copies: SlowCopies::default(),
             joins: BTreeMap::new(),
             withdrawals: Vec::new(),
@@ -89,7 +89,7 @@ impl Leader {
 
     /// Whether what `from` has brought counts as the node's own word.
     pub fn hears(&mut self, now: Time, node: Peer, from: Peer, raft_group: &RaftGroup) -> bool {
-        from == node || self.go_betweens.note(now, node, from, raft_group, self.me)
+        from == node || self.relays.note(now, node, from, raft_group, self.me)
     }
 
     pub fn joining(&self) -> usize {

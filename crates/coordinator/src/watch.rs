@@ -56,7 +56,7 @@ pub(crate) struct Watch {
     next_beat: Time,
     /// In the node's time, which beats carry too, so that nothing from before a pause passes for news after it.
     heard_at: Time,
-    /// The first and the last moment of an unbroken spell in which the leader has counted this node as a member.
+    /// The first and the last moment of an unbroken period in which the leader has counted this node as a member.
     counted: (Time, Time),
 }
 

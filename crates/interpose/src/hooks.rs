@@ -139,7 +139,7 @@ pub fn set_memory_watcher(watcher: Option<MemoryWatcher>) {
     WATCHES_MEMORY.store(watcher.map(|it| MEMORY_WATCHER.get_or_init(|| it)).is_some(), SeqCst);
 }
 
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 pub(crate) fn memory_watcher() -> Option<MemoryWatcher> {
     MEMORY_WATCHER.get().copied().filter(|_| WATCHES_MEMORY.load(SeqCst))
 }

@@ -1,10 +1,10 @@
-//! The *net*: it catches every system call of a worker, in every thread, and notes those that no replay would repeat.
+//! *Interception* catches every system call of a worker, in every thread, and notes those that no replay would repeat.
 //!
 //! This is the kernel's *syscall user dispatch*: a call raises SIGSYS instead of being made. Unlike a seccomp filter it
 //! needs no privilege, and passes to no child. A call is noted unless one of these holds:
 //!
 //! - The library that this crate is linked into made it. That is the engine, whose calls are not even caught.
-//! - Its thread is [claimed](set_claimed) or [excused](set_excuse), by somebody who records what it does.
+//! - Its thread is [claimed](set_claimed) or [exempted](set_exemption), by somebody who records what it does.
 //! - The table says that it is [harmless](Effect::Harmless).
 //! - It uses what is installed, a pipe that never left the process, or the standard streams.
 //! - The [`Observer`] accounts for it.
@@ -33,7 +33,8 @@ pub use self::platform::{
     hold_handlers, is_accounted_for, is_caught, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
     is_recorded_caller, is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded,
     mark_as_sink, may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client,
-    set_claimed, set_excuse, shares_data, start, suspend_watch, synchronise, take_look, take_secret, watch_for_secrets,
+    set_claimed, set_exemption, shares_data, start, suspend_watch, synchronise, take_look, take_secret,
+    watch_for_secrets,
 };
 pub use self::report::{
     Cause, cause, count, descriptor_changes, note, set_listener, take, take_descriptor_change, take_draw, take_threads,
@@ -46,7 +47,7 @@ pub struct Syscall {
     pub arguments: [usize; 6],
     /// The address of the next instruction, which is most often in the C library.
     pub caller: usize,
-    /// Or excused, so it will not be noted.
+    /// Or exempted, so it will not be noted.
     pub is_claimed: bool,
 }
 
@@ -90,7 +91,7 @@ pub enum Showing {
 /// How much of what a thread does is somebody else's to account for, whether or not it is claimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u8)]
-pub enum Excuse {
+pub enum Exemption {
     None,
     /// A shim looks at files for its own records. What it changes may be the program's own request, passed on.
     Inputs,

@@ -1,4 +1,4 @@
-//! What the net has noted. Any thread may add to it, in a signal's handler too, so it has no lock.
+//! What interception has noted. Any thread may add to it, in a signal's handler too, so it has no lock.
 
 use std::ffi::{CStr, c_long, c_void};
 use std::fmt;

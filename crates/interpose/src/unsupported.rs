@@ -1,10 +1,10 @@
-//! For a platform that has no net. Threads can still be claimed, since the engine's other hooks ask.
+//! For a platform that has no interception. Threads can still be claimed, since the engine's other hooks ask.
 
 use std::cell::Cell;
 use std::ffi::c_long;
 use std::io;
 
-use crate::{Effect, Excuse, Syscall};
+use crate::{Effect, Exemption, Syscall};
 
 const OBSTACLE: &str = "that needs x86-64 and glibc";
 
@@ -141,8 +141,8 @@ pub fn set_claimed(is_claimed: bool) -> bool {
     IS_CLAIMED.replace(is_claimed)
 }
 
-pub fn set_excuse(_excuse: Excuse) -> Excuse {
-    Excuse::None
+pub fn set_exemption(_exemption: Exemption) -> Exemption {
+    Exemption::None
 }
 
 pub fn mark_as_recorded(_descriptor: i32, _with_writes: bool) {}

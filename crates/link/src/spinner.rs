@@ -15,7 +15,7 @@ const MISS_PENALTY: u8 = 2;
 const SCORE_TO_SPIN: u8 = 8;
 const MAX_SCORE: u8 = 16;
 /// After a wait this long, the score starts again.
-const LULL: Duration = Duration::from_millis(20);
+const LONG_WAIT: Duration = Duration::from_millis(20);
 /// How often the machine's load is looked at.
 const LOOK_GAP: Duration = Duration::from_millis(2);
 /// The mean load is of about this many looks.
@@ -76,7 +76,7 @@ impl Spinner {
         self.credit = self.credit.saturating_sub(length);
         self.score = match length {
             length if length <= self.window => MAX_SCORE.min(self.score + 1),
-            length if length < LULL => self.score.saturating_sub(MISS_PENALTY),
+            length if length < LONG_WAIT => self.score.saturating_sub(MISS_PENALTY),
             _ => 0,
         };
     }

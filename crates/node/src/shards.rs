@@ -318,7 +318,7 @@ impl Shards {
     ) {
         if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
             self.with(now, commons, id, |shard, _| {
-                shard.session_router().handler.executor.testimony.handle_end(worker, is_own_doing, is_behind)
+                shard.session_router().handler.executor.crash_evidence.handle_end(worker, is_own_doing, is_behind)
             });
         }
     }

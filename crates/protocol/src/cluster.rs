@@ -65,7 +65,7 @@ pub const SPOT_LABEL: (&str, &str) = ("ray.io/market-type", "spot");
 pub const PYTHON_LABEL: &str = "upwell/python";
 
 /// The label of a node whose workers' system calls cannot be caught. Its value says why.
-pub const NO_NET_LABEL: &str = "upwell/no-net";
+pub const NO_INTERCEPTION_LABEL: &str = "upwell/no-net";
 
 /// The label of a node whose folder had a history that it has given up, when it started. Its value describes that.
 pub const ABANDONED_LABEL: &str = "upwell/abandoned";

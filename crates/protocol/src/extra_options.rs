@@ -9,7 +9,8 @@ use crate::{Digest, ObjectId, TaskId, Value};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtraOptions {
     /// How the worker is to run it. The core does not look inside.
-    pub manner: Bytes,
+    #[serde(rename = "manner")]
+    pub call_options: Bytes,
     /// It yields items before its one result. See [`TaskId::link`].
     pub stream: Option<Flow>,
     /// An actor whose calls overlap, or a call that keeps none of its caller's later ones waiting for its arguments.
@@ -18,8 +19,9 @@ pub struct ExtraOptions {
     pub max_restarts: Option<u32>,
     /// How often a call, or each call of an actor, is begun again after its worker has died in it.
     pub max_call_retries: Option<u32>,
-    /// When the actor's last handle goes, it is given [one more step](TaskId::farewell) to clean up in.
-    pub says_farewell: bool,
+    /// When the actor's last handle goes, it is given [one more step](TaskId::shutdown_hook) to clean up in.
+    #[serde(rename = "says_farewell")]
+    pub has_shutdown_hook: bool,
     /// An actor that has no history, no checkpoints and no finished calls. Any loss of its process, with or without its
     /// machine, uses up a restart, which runs only its constructor.
     pub keeps_no_history: bool,
@@ -74,8 +76,8 @@ impl Cancel {
 impl ExtraOptions {
     /// Whether results may be held back to share a write, at the risk that a crash is blamed on the wrong step.
     pub fn allows_haste(&self) -> bool {
-        let ExtraOptions { max_call_retries, says_farewell, saves_every_call, .. } = *self;
-        *self == ExtraOptions { max_call_retries, says_farewell, saves_every_call, ..ExtraOptions::default() }
+        let ExtraOptions { max_call_retries, has_shutdown_hook, saves_every_call, .. } = *self;
+        *self == ExtraOptions { max_call_retries, has_shutdown_hook, saves_every_call, ..ExtraOptions::default() }
             && max_call_retries != Some(0)
     }
 }

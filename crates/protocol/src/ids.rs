@@ -127,7 +127,7 @@ object! {
     BlobId, BLOB_INDEX
 }
 
-const FAREWELL_BIT: u64 = 1 << 63;
+const SHUTDOWN_HOOK_BIT: u64 = 1 << 63;
 const ACTOR_INDEX: u32 = u32::MAX;
 const BLOB_INDEX: u32 = u32::MAX - 1;
 const COMPLETION_INDEX: u32 = u32::MAX - 2;
@@ -162,12 +162,12 @@ impl TaskId {
     }
 
     /// The last step of this actor, which runs its hooks. No caller has made it, and none awaits it.
-    pub fn farewell(self) -> TaskId {
-        TaskId { position: self.position | FAREWELL_BIT, ..self }
+    pub fn shutdown_hook(self) -> TaskId {
+        TaskId { position: self.position | SHUTDOWN_HOOK_BIT, ..self }
     }
 
-    pub fn is_farewell(self) -> bool {
-        self.position & FAREWELL_BIT != 0
+    pub fn is_shutdown_hook(self) -> bool {
+        self.position & SHUTDOWN_HOOK_BIT != 0
     }
 
     /// An object that is sealed once this call is in its actor's log, or has failed. It exists only for a barrier.

@@ -69,7 +69,7 @@ pub struct ClockReading {
     pub age_ns: i64,
 }
 
-/// Cuts that may hold a secret are encrypted by keys that are derived from one. It is never stored.
+/// Output snapshots that may hold a secret are encrypted by keys that are derived from one. It is never stored.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RootKey {
     pub made_at_us: u64,

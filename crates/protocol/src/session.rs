@@ -159,8 +159,8 @@ pub enum Op {
     /// How an actor's threads and coroutines have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
     /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that
-    /// differs. Within a step, that may have differed. If its work item has a cut in reserve, it goes on from that
-    /// instead.
+    /// differs. Within a step, that may have differed. If its work item has an output snapshot in reserve, it goes on
+    /// from that instead.
     Unsure,
     /// This deterministic task's results rest on something that its lineage lacks, so they are to be copied.
     Unrepeatable,
@@ -231,9 +231,12 @@ pub enum Op {
     /// by an empty [`Reply::Ready`]. If there is none, and the step cannot be left out of a replay, by a
     /// [`Reply::Stuck`].
     MayRecord(u64),
-    /// The worker's whole process as it was once it had made the requests that follow. Answered by [`Reply::Cut`].
-    Cut(Box<Cut>),
-    /// What follows comes with no cut, so until the next one the work item could be recovered only by a replay.
+    /// The worker's whole process as it was once it had made the requests that follow. Answered by
+    /// [`Reply::OutputSnapshot`].
+    #[serde(rename = "Cut")]
+    OutputSnapshot(Box<OutputSnapshot>),
+    /// What follows comes with no output snapshot, so until the next one the work item could be recovered only by a
+    /// replay.
     Uncover,
     /// The worker is writing a whole image, and would rather store what differs from one of a process of this `kind`.
     /// Answered by a [`Reply::Identity`] with the base that such processes share, which is the one `proposed` if there
@@ -248,15 +251,17 @@ pub enum Op {
     ListMembers,
     /// As [`Op::ListMembers`], but answered only once the node is sure to have heard of all that have joined by now.
     ListLatestMembers,
-    /// What follows needed a cut, and has none for this reason. So no recovery is sure to agree with it.
+    /// What follows needed an output snapshot, and has none for this reason. So no recovery is sure to agree with it.
     Inexact(String),
     /// The task is about to die of a fault, and has logged only changes. To forget them would just make them again.
     KeepInputs,
     /// A task's replay has read a cancellation. If that has spread from its own, this is where it had been waiting.
     ReadCancellation,
-    /// The actor has come to need [a last step](TaskId::farewell), though its class may have no hooks.
-    ExpectFarewell,
-    /// Answered by [`Reply::SavedAsOf`]. Unlike a confirmation it overtakes what waits for a cut, and calls for none.
+    /// The actor has come to need [a last step](TaskId::shutdown_hook), though its class may have no hooks.
+    #[serde(rename = "ExpectFarewell")]
+    ExpectShutdownHook,
+    /// Answered by [`Reply::SavedAsOf`]. Unlike a confirmation it overtakes what waits for an output snapshot, and
+    /// calls for none.
     AwaitSave,
     /// The node is to make this append, once it is saved. It has inputs unless it is no step's. Answered by
     /// [`Reply::Appended`], but of those that are deferred only the last to each file, ahead of a [`Reply::SavedAsOf`].
@@ -268,7 +273,8 @@ pub enum Op {
     Repeat {
         reason: String,
     },
-    /// What the worker holds back needs a cut, and has long had none for this reason. Its running steps are to fail.
+    /// What the worker holds back needs an output snapshot, and has long had none for this reason. Its running steps
+    /// are to fail.
     Obstructed(String),
     /// A change to a file has failed that the step had looked at before its process was restored. If that has gone back
     /// to a waypoint, the lost run has changed the file, and an earlier waypoint is to be tried.
@@ -310,7 +316,7 @@ pub struct NativeAppend {
 /// Of an [`Op::HasChanged`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum When {
-    /// Since the last cut. Work with no cuts does not say so.
+    /// Since the last output snapshot. Work with no snapshots does not say so.
     Now,
     /// Its replay has just passed over it.
     Replayed,
@@ -322,7 +328,7 @@ pub enum When {
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cut {
+pub struct OutputSnapshot {
     /// So many of the next requests enter the log together with it, or not at all. A process that is restored from it
     /// therefore knows that they have taken effect, under the IDs that it proposed.
     pub requests: u32,
@@ -407,7 +413,7 @@ impl Op {
         )
     }
 
-    /// Whether it shows nothing to other work, so that a process may go back to a cut from before it.
+    /// Whether it shows nothing to other work, so that a process may go back to an output snapshot from before it.
     pub fn is_quiet(&self) -> bool {
         match self {
             Op::Turns(_) | Op::Put { kind: PutKind::Input | PutKind::File, .. } => true,
@@ -430,7 +436,9 @@ impl Op {
             Op::Finish(finish) => {
                 finish.results.iter().chain(&finish.checkpoint).flat_map(Value::holds).for_each(visit)
             }
-            Op::Cut(cut) => cut.state.holds().chain(cut.holds.iter().copied()).for_each(visit),
+            Op::OutputSnapshot(output_snapshot) => {
+                output_snapshot.state.holds().chain(output_snapshot.holds.iter().copied()).for_each(visit)
+            }
             Op::Cancel(cancel) => visit(cancel.task.result(0)),
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
@@ -468,7 +476,7 @@ impl Op {
             | Op::BeginCheckpoint
             | Op::Unfit
             | Op::UnfitBut(_)
-            | Op::ExpectFarewell
+            | Op::ExpectShutdownHook
             | Op::Append(_)
             | Op::Synced(_)
             | Op::AwaitSave
@@ -528,7 +536,8 @@ pub struct Finish {
     pub results: Vec<Value>,
     /// Of all the results together. A replayed call is checked against it. Tasks may leave it at its default.
     pub digest: Digest,
-    /// The actor's state after this step, saved together with the results. An undeclared constructor has one if it can.
+    /// The actor's state after this step, saved together with the results. A nondeterministic constructor has one if it
+    /// can.
     pub checkpoint: Option<Value>,
     /// How long the step took in its worker.
     pub took_us: u32,
@@ -612,7 +621,7 @@ pub enum Reply {
     /// A worker has one task at a time. An actor's orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a
     /// time, in the order sent.
     Run(Run),
-    /// Precedes the [`Reply::Run`] of an undeclared step that has run before, as often as its inputs take.
+    /// Precedes the [`Reply::Run`] of a nondeterministic step that has run before, as often as its inputs take.
     Replay {
         task: TaskId,
         /// The next part of all that it said in [`Op::Inputs`].
@@ -664,7 +673,8 @@ pub enum Reply {
         skipped: Vec<TaskId>,
     },
     /// The actor's last handle has gone. Its worker cleans up, and exits.
-    Farewell,
+    #[serde(rename = "Farewell")]
+    ShutdownHook,
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
     /// Too many tasks are blocked, this worker's among them, in the read with this number. If its process has nothing
@@ -677,8 +687,10 @@ pub enum Reply {
         value: ObjectId,
         actors: Vec<ObjectId>,
     },
-    /// Answers [`Op::Cut`], whose requests are served either way. If it is not kept, neither is the chain before it.
-    Cut {
+    /// Answers [`Op::OutputSnapshot`], whose requests are served either way. If it is not kept, neither is the chain
+    /// before it.
+    #[serde(rename = "Cut")]
+    OutputSnapshot {
         is_kept: bool,
     },
     /// Precedes the [`Reply::Restore`] of a chain's base, as often as its deltas take. After [`Op::Restored`] the
@@ -842,7 +854,10 @@ impl Reply {
     /// Whether a worker's program could learn from it of anything in the log.
     pub fn may_be_news(&self) -> bool {
         use Reply::*;
-        !matches!(self, Replicated(_) | Saved(_) | SavedAsOf(_) | Checkpoint(_) | Checkpointed { .. } | Cut { .. })
+        !matches!(
+            self,
+            Replicated(_) | Saved(_) | SavedAsOf(_) | Checkpoint(_) | Checkpointed { .. } | OutputSnapshot { .. }
+        )
     }
 
     /// The values in this reply, whose blobs the runtime lends to the client.

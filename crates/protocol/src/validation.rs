@@ -42,13 +42,13 @@ impl Request {
                 | Op::Retire
                 | Op::Follow(_)
                 | Op::Outdated
-                | Op::Cut(_)
+                | Op::OutputSnapshot(_)
                 | Op::Append(_)
                 | Op::Synced(_)
                 | Op::Hinted { .. }
         );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
-        let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
+        let own = |id: TaskId| require(id.caller == caller && !id.is_shutdown_hook(), Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
             Op::Put { id, .. } | Op::FindReference { proposed: id, .. } => own(*id)?,
@@ -61,7 +61,7 @@ impl Request {
             Op::Notify { notice: Notice::Job(note), .. } if let JobNews::Runs(result) = note.news => {
                 readable(&[result])?
             }
-            Op::Cut(cut) => holdable(&cut.holds)?,
+            Op::OutputSnapshot(output_snapshot) => holdable(&output_snapshot.holds)?,
             Op::Pin(object) => holdable(&[*object])?,
             Op::Hinted { object, .. } => readable(&[*object])?,
             Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,
@@ -84,7 +84,7 @@ impl Op {
         let (values, checkpoint) = match self {
             Op::Put { value, .. } => (std::slice::from_ref(value), None),
             Op::Yield(yielded) => (yielded.item.as_slice(), None),
-            Op::Cut(cut) => (std::slice::from_ref(&cut.state), None),
+            Op::OutputSnapshot(output_snapshot) => (std::slice::from_ref(&output_snapshot.state), None),
             Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
             Op::Checkpoint { state, .. } => (&[][..], state.as_ref()),
             Op::EndCheckpoint(Some(capture)) => {

@@ -1,7 +1,7 @@
 //! The output gate of a driver that runs ahead: a system call that could show something first waits until its
 //! submissions are saved. So a driver that dies loses only those of which it had shown nothing.
 //!
-//! It has the net with no recorder, since a driver is never replayed.
+//! It has interception with no recorder, since a driver is never replayed.
 
 use std::sync::{Arc, Mutex, Weak};
 

@@ -1,4 +1,4 @@
-//! The gate that holds a worker's outputs back for cuts of its process.
+//! The gate that holds a worker's outputs back for output snapshots of its process.
 
 use std::{mem, time::Duration};
 
@@ -17,12 +17,12 @@ use upwell_snapshot::{Declined, Options, Resumed};
 use crate::payload;
 use crate::session::Session;
 
-/// It is used by several threads, but only one takes cuts.
+/// It is used by several threads, but only one takes output snapshots.
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Gate {
     session: Py<Session>,
     sealed: Mutex<Option<client::Sealed>>,
-    /// Those that the last cut has. A blob never changes, so the next need not read them again.
+    /// Those that the last output snapshot has. A blob never changes, so the next need not read them again.
     pins: Mutex<Set<(BlobId, (usize, usize))>>,
 }
 
@@ -35,7 +35,7 @@ impl Gate {
 /// A gate, and the [`client::Gate::changes`] that its caller has seen.
 pub type Gated<'py> = Option<(Bound<'py, Gate>, u64)>;
 
-/// Has `take` capture or cut the process. With a gate, no other thread can use the session meanwhile, and a restored
+/// Has `take` capture the process. With a gate, no other thread can use the session meanwhile, and a restored
 /// process has taken over the one in its note by the time that this returns.
 ///
 /// Other threads wait for the session while they hold the interpreter. So `take` must not touch that, since PyO3 may
@@ -107,8 +107,8 @@ impl Gate {
         self.client().pass_inexact(reason, false).or_raise()
     }
 
-    fn forgo_cut(&self, reason: &str) -> PyResult<bool> {
-        self.client().forgo_cut(reason, false).or_raise()
+    fn forgo_output_snapshot(&self, reason: &str) -> PyResult<bool> {
+        self.client().forgo_output_snapshot(reason, false).or_raise()
     }
 
     fn report_obstacle(&self, reason: &str) -> PyResult<()> {
@@ -151,8 +151,8 @@ impl Gate {
         self.pins.lock().clear();
     }
 
-    fn wish_for_cut(&self) -> PyResult<()> {
-        self.client().wish_for_cut().or_raise()
+    fn want_output_snapshot(&self) -> PyResult<()> {
+        self.client().want_output_snapshot().or_raise()
     }
 
     fn pass_repeat(&self, py: Python) -> PyResult<bool> {
@@ -162,7 +162,8 @@ impl Gate {
     #[pyo3(signature = (link, *, is_base, is_reserve, is_optional))]
     fn send(&self, link: &Bound<PyAny>, is_base: bool, is_reserve: bool, is_optional: bool) -> PyResult<bool> {
         let source = payload::source(&self.session.get().client, link)?;
-        let mut sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
+        let mut sealed =
+            self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no output snapshot has been taken"))?;
         sealed.seal.is_reserve |= is_reserve;
         sealed.seal.is_optional = is_optional;
         *self.pins.lock() = sealed.holdings.pins.iter().copied().collect();

@@ -52,7 +52,7 @@ impl Buffers {
     }
 }
 
-/// From the keywords of a capture or a cut.
+/// From the keywords of a capture or an output snapshot.
 pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>> {
     let mut options = Options { inherit_descriptors: vec![0, 1, 2], ..Options::default() };
     let ranges = |pairs: Vec<(usize, usize)>| pairs.into_iter().map(|(start, bytes)| start..start + bytes).collect();
@@ -259,7 +259,8 @@ pub fn birth_ns(fd: u32) -> Option<u128> {
 /// It outlasts a restart of the machine, which is when an upgrade is likeliest to tell.
 fn library_cache_folder() -> Option<PathBuf> {
     let folder = private::scratch(Path::new("/var/tmp"), "libraries");
-    // That looks at each entry, which would take longer than a cut. Nobody else can add any while it stays private.
+    // That looks at each entry, which would take longer than an output snapshot. Nobody else can add any while it stays
+    // private.
     static WAS_CHECKED: AtomicBool = AtomicBool::new(false);
     let is_own = |it: Metadata| (it.uid(), it.mode() & 0o777) == (rustix::process::geteuid().as_raw(), 0o700);
     let is_private = WAS_CHECKED.load(Relaxed) && folder.symlink_metadata().is_ok_and(is_own);

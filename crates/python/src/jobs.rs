@@ -29,9 +29,9 @@ fn stream_of(descriptor: u8) -> Stream {
 
 impl JobNotes {
     /// As a print, it follows all that the process has read.
-    fn print(&self, py: Python, driver: &str, notice: Notice, needs_cut: bool) -> PyResult<()> {
+    fn print(&self, py: Python, driver: &str, notice: Notice, needs_output_snapshot: bool) -> PyResult<()> {
         restored_threads::wait(py);
-        Worker(&self.0).print(&Interpreter::new(py), parse_id(driver)?, notice, needs_cut).or_raise()
+        Worker(&self.0).print(&Interpreter::new(py), parse_id(driver)?, notice, needs_output_snapshot).or_raise()
     }
 }
 
@@ -79,12 +79,12 @@ impl JobNotes {
         driver: &str,
         place: ([u8; 24], u8, u64),
         data: &[u8],
-        needs_cut: bool,
+        needs_output_snapshot: bool,
     ) -> PyResult<()> {
         let (run, descriptor, offset) = place;
         let (run, stream) = (ObjectId::from_bytes(run).task, stream_of(descriptor));
         let news = JobNews::Wrote { run, stream, offset, bytes: data.to_vec().into() };
-        self.print(py, driver, Notice::of_job(news), needs_cut)
+        self.print(py, driver, Notice::of_job(news), needs_output_snapshot)
     }
 
     fn printed(
@@ -93,21 +93,21 @@ impl JobNotes {
         driver: &str,
         origin: (u64, u8, String),
         text: String,
-        needs_cut: bool,
+        needs_output_snapshot: bool,
     ) -> PyResult<()> {
         let (key, descriptor, source) = origin;
         let news = JobNews::Printed { key, stream: stream_of(descriptor), source, actor: None, text };
-        self.print(py, driver, Notice::of_job(news), needs_cut)
+        self.print(py, driver, Notice::of_job(news), needs_output_snapshot)
     }
 
-    /// `needs_cut` is `None` for a driver.
+    /// `needs_output_snapshot` is `None` for a driver.
     fn measured(
         &self,
         py: Python,
         driver: &str,
         step: Option<([u8; 24], u64)>,
         changes: Vec<(SeriesParts, String, f64, f64)>,
-        needs_cut: Option<bool>,
+        needs_output_snapshot: Option<bool>,
     ) -> PyResult<()> {
         let change = |((name, kind, suffix, labels), help, before, after): (SeriesParts, String, f64, f64)| {
             let kind = match kind.as_str() {
@@ -122,8 +122,8 @@ impl JobNotes {
         let step = step.map(|(step, updates)| (ObjectId::from_bytes(step).task, updates));
         let changes = changes.into_iter().map(change).collect::<PyResult<_>>()?;
         let notice = Notice::Measured(Measures { at_ms: 0, step, changes }.into());
-        match needs_cut {
-            Some(needs_cut) => self.print(py, driver, notice, needs_cut),
+        match needs_output_snapshot {
+            Some(needs_output_snapshot) => self.print(py, driver, notice, needs_output_snapshot),
             None => self.0.notify(parse_id(driver)?, notice).or_raise(),
         }
     }

@@ -3,7 +3,6 @@
 mod batch;
 mod caller;
 mod capturer;
-mod cuts;
 mod driver_gate;
 mod frames;
 mod gate;
@@ -13,16 +12,17 @@ mod jobs;
 mod leftovers;
 mod order;
 mod outline;
+mod output_snapshots;
 mod payload;
 mod pinned_io;
 mod placement;
-mod recipe;
 mod refs;
 mod script;
 mod sealing;
 mod session;
 mod spotter;
 mod task_context;
+mod template;
 mod text;
 mod title;
 mod tracing;
@@ -70,7 +70,6 @@ mod _native {
         batch::Batch,
         caller::Caller,
         capturer::{Capturer, Holdings},
-        cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
         driver_gate::start_driver_gate,
         frames::current_frames,
         gate::Gate,
@@ -82,16 +81,17 @@ mod _native {
         },
         jobs::JobNotes,
         leftovers::Leftovers,
-        order::{Checkpoint, Farewell, PastTurns, Restore, Run},
+        order::{Checkpoint, PastTurns, Restore, Run, ShutdownHook},
         outline::Outline,
+        output_snapshots::{Delta, OpenDescriptor, OutputSnapshotter, open_descriptors, read_without_yielding},
         payload::{Failure, digest, stand_in},
-        recipe::Recipe,
         refs::{ObjectRef, adopt},
         script::Spooler,
         sealing::{seal, unseal},
         session::Session,
         spotter::{Spotter, address_of, past_scalars},
         task_context::TaskContext,
+        template::Template,
         tracing::Tracer,
     };
 

@@ -38,7 +38,7 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             let skipped = skipped.into_iter().map(|step| id_bytes(py, step.result(0)).unbind()).collect();
             PastTurns { pieces, skipped }.into_bound_py_any(py)
         }
-        Order::Farewell => Farewell.into_bound_py_any(py),
+        Order::ShutdownHook => ShutdownHook.into_bound_py_any(py),
         Order::Wake => Ok(py.None().into_bound(py)),
     }
 }
@@ -59,7 +59,7 @@ pub struct Run {
     #[pyo3(get)]
     gpus: Py<PyTuple>,
     #[pyo3(get)]
-    manner: Py<PyAny>,
+    call_options: Py<PyAny>,
     #[pyo3(get)]
     max_retries: Py<PyAny>,
     #[pyo3(get)]
@@ -115,7 +115,7 @@ impl Run {
             driver: DRIVER.get(py, &spec.driver, || PyString::new(py, &spec.driver.to_string())),
             code_id: code_id.into_py_any(py)?,
             gpus: PyTuple::new(py, &run.gpus)?.unbind(),
-            manner: extras.map(|it| &it.manner[..]).filter(|it| !it.is_empty()).into_py_any(py)?,
+            call_options: extras.map(|it| &it.call_options[..]).filter(|it| !it.is_empty()).into_py_any(py)?,
             max_retries: spec.demand().map(|it| it.max_retries).or_else(|| extras?.max_call_retries).into_py_any(py)?,
             deterministic: spec.deterministic.into_py_any(py)?,
             is_rerun: spec.id.is_rerun().into_py_any(py)?,
@@ -235,7 +235,7 @@ pub struct PastTurns {
 }
 
 #[pyclass(frozen, module = "upwell._native")]
-pub struct Farewell;
+pub struct ShutdownHook;
 
 fn open<'py>(py: Python<'py>, client: &Session, delivery: Delivery) -> PyResult<Bound<'py, PyAny>> {
     payload::to_python(py, client.open(delivery).or_raise()?)

@@ -11,11 +11,11 @@ use upwell_recorder::ids::parse_id;
 use crate::text::{Amounts, resources_from};
 
 /// Each is a key, its values or `None` for any, and whether it is negated.
-type Constraints = Vec<(String, Option<Vec<String>>, bool)>;
-pub type BundleParts = (Amounts, Constraints);
+type LabelConstraints = Vec<(String, Option<Vec<String>>, bool)>;
+pub type BundleParts = (Amounts, LabelConstraints);
 
 #[derive(FromPyObject, Default)]
-pub struct Wishes {
+pub struct Constraints {
     spread: bool,
     node: Option<String>,
     soft: bool,
@@ -23,18 +23,18 @@ pub struct Wishes {
     impatient: bool,
     group: Option<String>,
     bundle: Option<u32>,
-    selectors: Vec<Constraints>,
+    selectors: Vec<LabelConstraints>,
     priority: i8,
 }
 
-fn selector(constraints: Constraints) -> Selector {
+fn selector(constraints: LabelConstraints) -> Selector {
     Selector(constraints.into_iter().map(|(key, values, negated)| Constraint { key, values, negated }).collect())
 }
 
-impl Wishes {
+impl Constraints {
     /// A demand for nothing but these.
     pub fn into_demand(self) -> PyResult<Demand> {
-        let Wishes { spread, node, soft, impatient, group, bundle, selectors, priority } = self;
+        let Constraints { spread, node, soft, impatient, group, bundle, selectors, priority } = self;
         let placement = match node {
             Some(node) => Placement::Node { node: parse_id(&node)?, soft },
             None if spread => Placement::Spread,

@@ -112,7 +112,7 @@ impl ObjectRef {
 /// A ref may be the first thing that a child process uses.
 fn current_or_parents(py: Python) -> PyResult<Py<session::Session>> {
     session::current(py).or_else(|_| {
-        py.import("upwell._core.heritage")?.call_method0("join_parents_cluster")?;
+        py.import("upwell._core.inherited_context")?.call_method0("join_parents_cluster")?;
         session::current(py)
     })
 }

@@ -21,7 +21,7 @@ use upwell_recorder::{
 use crate::payload::{self, Failure};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{batch, order, recipe::Recipe, title};
+use crate::{batch, order, template::Template, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -56,7 +56,7 @@ impl Session {
     fn inquire<'py, T: IntoPyObject<'py>>(
         &self,
         py: Python<'py>,
-        question: &client::Recipe,
+        question: &client::Template,
         decode: impl FnOnce(&[u8]) -> Result<T, codec::Malformed>,
     ) -> PyResult<Bound<'py, PyAny>> {
         match self.client.inquire(&self.host(py), question).or_raise()? {
@@ -115,10 +115,10 @@ impl Session {
         this.py().detach(|| client.close());
     }
 
-    #[pyo3(signature = (recipe, args, needs, reaches_actors=false))]
+    #[pyo3(signature = (template, args, needs, reaches_actors=false))]
     fn submit<'py>(
         &self,
-        recipe: &Recipe,
+        template: &Template,
         args: &Bound<'py, PyAny>,
         needs: &Bound<'py, PyAny>,
         reaches_actors: bool,
@@ -129,14 +129,14 @@ impl Session {
         nondeterminism::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let (host, args) = (self.host(py), self.source(args)?);
-        let submit = || self.client.submit_as(&host, &recipe.0, &args.outgoing(), &needs.ids, reaches_actors);
+        let submit = || self.client.submit_as(&host, &template.0, &args.outgoing(), &needs.ids, reaches_actors);
         let made = batch::request(py, &self.client, submit);
         inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);
         match made.len() {
-            _ if recipe.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
+            _ if template.0.is_actor() => (made.next_back(), made.next()).into_bound_py_any(py),
             0 | 1 => made.next().into_bound_py_any(py),
-            _ if let Some(flow) = recipe.0.stream() => {
+            _ if let Some(flow) = template.0.stream() => {
                 let generator = py.import("upwell._core.generators")?.getattr("ObjectRefGenerator")?;
                 call_or_stay(&generator, &(made.next(), made.next(), flow == Flow::Paced).into_pyobject(py)?, None)
             }
@@ -208,8 +208,8 @@ impl Session {
 
     fn kill(&self, py: Python, actor: &ObjectRef, restart: bool) -> PyResult<ObjectRef> {
         nondeterminism::note_request();
-        let recipe = client::Recipe::kill(actor.0.clone(), restart);
-        Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
+        let template = client::Template::kill(actor.0.clone(), restart);
+        Ok(ObjectRef(self.client.submit(&self.host(py), &template, &Outgoing::default(), &[]).or_raise()?.remove(0)))
     }
 
     fn lookup<'py>(&self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyAny>> {
@@ -220,16 +220,16 @@ impl Session {
     }
 
     fn ping<'py>(&self, py: Python<'py>, actor: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
-        self.inquire(py, &client::Recipe::ping(actor.0.clone()), |_| Ok(None::<bool>))
+        self.inquire(py, &client::Template::ping(actor.0.clone()), |_| Ok(None::<bool>))
     }
 
     fn list_names<'py>(&self, py: Python<'py>, prefix: String) -> PyResult<Bound<'py, PyAny>> {
-        self.inquire(py, &client::Recipe::list_names(prefix), codec::decode::<Vec<String>>)
+        self.inquire(py, &client::Template::list_names(prefix), codec::decode::<Vec<String>>)
     }
 
     fn group_layout<'py>(&self, py: Python<'py>, group: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
         let spell = |layout: Layout| layout.into_iter().map(|node| Some(node?.to_string())).collect::<Vec<_>>();
-        let question = client::Recipe::call("layout".into(), group.0.clone(), 1, false);
+        let question = client::Template::call("layout".into(), group.0.clone(), 1, false);
         self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
@@ -312,7 +312,7 @@ impl Session {
 
     fn list_warnings<'py>(&self, py: Python<'py>, driver: &str) -> PyResult<Bound<'py, PyAny>> {
         let spell = |all: Vec<Warning>| all.into_iter().map(|it| (it.key, it.text)).collect::<Vec<_>>();
-        let question = client::Recipe::list_warnings(parse_id(driver)?);
+        let question = client::Template::list_warnings(parse_id(driver)?);
         self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
@@ -324,7 +324,7 @@ impl Session {
         source: Option<Vec<u8>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let offer = upwell_protocol::SourceOffer { driver: parse_id(driver)?, key, source: source.map(Into::into) };
-        let question = client::Recipe::offer_source(offer);
+        let question = client::Template::offer_source(offer);
         self.client.outside_history(|| self.inquire(py, &question, codec::decode::<Vec<(String, Vec<u8>)>>))
     }
 
@@ -339,10 +339,10 @@ impl Session {
         stream: &str,
         source: String,
         text: String,
-        needs_cut: bool,
+        needs_output_snapshot: bool,
     ) -> PyResult<()> {
         let (driver, notice) = (parse_id(driver)?, text::notice_from(stream, source, text)?);
-        client::Worker(&self.client).print(&self.host(py), driver, notice, needs_cut).or_raise()
+        client::Worker(&self.client).print(&self.host(py), driver, notice, needs_output_snapshot).or_raise()
     }
 }
 

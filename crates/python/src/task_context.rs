@@ -131,9 +131,10 @@ impl TaskContext {
 
     #[staticmethod]
     fn say_last_words() {
-        // A call that has returned must not die with the process for want of its cut.
+        // A call that has returned must not die with the process for want of its output snapshot.
         if let Some(session) = upwell_recorder::inputs::session().filter(|_| !client::is_checkpointing()) {
-            client::Worker(session).await_cut_for_lead(&upwell_recorder::files::cutting::InSyscall, true);
+            client::Worker(session)
+                .await_output_snapshot_for_lead(&upwell_recorder::files::output_snapshots::InSyscall, true);
         }
         client::last_words::say();
     }
@@ -183,8 +184,8 @@ impl TaskContext {
         self.client().keep_recording(name).or_raise()
     }
 
-    fn expect_farewell(&self) -> PyResult<()> {
-        self.client().expect_farewell().or_raise()
+    fn expect_shutdown_hook(&self) -> PyResult<()> {
+        self.client().expect_shutdown_hook().or_raise()
     }
 
     fn report_stale_look(&self) -> PyResult<()> {

@@ -34,7 +34,7 @@ pyo3::import_exception!(upwell.exceptions, OutOfDiskError);
 
 pub struct Interpreter<'a> {
     pub py: Python<'a>,
-    /// A cut waits for a blob that is being written.
+    /// An output snapshot waits for a blob that is being written.
     permit: OnceCell<Option<Permit>>,
 }
 
@@ -71,7 +71,7 @@ impl Host for Interpreter<'_> {
     }
 }
 
-/// The handlers' changes to files may wait for cuts, which need the interpreter.
+/// The handlers' changes to files may wait for output snapshots, which need the interpreter.
 #[pyfunction]
 pub fn exit_as_c_does(py: Python) {
     py.detach(|| std::process::exit(0))

@@ -27,7 +27,8 @@ unsafe extern "C" {
     fn _PyInterpreterState_SetEvalFrameFunc(interpreter: *mut ffi::PyInterpreterState, evaluator: *mut c_void);
 }
 
-/// The handle of the thread that last took an image or a cut of a worker, and its ID in a process restored from that.
+/// The handle of the thread that last took an image or an output snapshot of a worker, and its ID in a process restored
+/// from that.
 static CAPTURER: AtomicUsize = AtomicUsize::new(0);
 static RESTORER: AtomicI32 = AtomicI32::new(0);
 static ARE_HELD: AtomicU32 = AtomicU32::new(0);
@@ -40,7 +41,7 @@ fn handle() -> usize {
     unsafe { libc::pthread_self() as usize }
 }
 
-/// For the thread that is about to take an image or a cut.
+/// For the thread that is about to take an image or an output snapshot.
 pub fn before_capture() {
     CAPTURER.store(if crate::inputs::session().is_some() { handle() } else { 0 }, SeqCst);
 }

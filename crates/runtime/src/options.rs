@@ -52,7 +52,7 @@ impl Options {
     pub(crate) fn labels_of(&self, me: Peer) -> BTreeMap<String, String> {
         let own = [("ray.io/node-id", me.node.to_string()), ("upwell/ip", me.address.ip().to_string())];
         let own = own.into_iter().chain(self.found.map(|_| ("upwell/founder", "true".to_owned())));
-        let no_net = upwell_interpose::obstacle().map(|why| (upwell_protocol::NO_NET_LABEL, why.to_owned()));
+        let no_net = upwell_interpose::obstacle().map(|why| (upwell_protocol::NO_INTERCEPTION_LABEL, why.to_owned()));
         let abandoned = self.dir.as_deref().and_then(crate::disk::describe_abandoned);
         let own = own.into_iter().chain(no_net).chain(abandoned.map(|text| (upwell_protocol::ABANDONED_LABEL, text)));
         self.labels.clone().into_iter().chain(own.map(|(key, value)| (key.to_owned(), value))).collect()

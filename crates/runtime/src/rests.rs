@@ -17,7 +17,7 @@ const REST_FOR_EACH: Duration = Duration::from_micros(600);
 /// Other nodes' saves wait for it too.
 const MAX_REST: Duration = Duration::from_millis(6);
 /// A takeover, and the fetches of those who are given the work, are long chains of round trips through any node.
-const VIGIL: Duration = Duration::from_secs(3);
+const ALERT: Duration = Duration::from_secs(3);
 
 pub struct Rests {
     cores: f32,
@@ -29,7 +29,7 @@ pub struct Rests {
     queue: f32,
     /// The version of the last view, and how many nodes lived in it.
     view: (u64, usize),
-    vigil_until: Instant,
+    alert_until: Instant,
 }
 
 impl Rests {
@@ -41,14 +41,14 @@ impl Rests {
             next: 0,
             queue: 0.0,
             view: (0, 0),
-            vigil_until: now,
+            alert_until: now,
         }
     }
 
     pub fn handle_view(&mut self, now: Instant, version: u64, count_living: impl FnOnce() -> usize) {
         if version != self.view.0 {
             let (_, before) = std::mem::replace(&mut self.view, (version, count_living()));
-            self.vigil_until = if self.view.1 < before { now + VIGIL } else { self.vigil_until };
+            self.alert_until = if self.view.1 < before { now + ALERT } else { self.alert_until };
         }
     }
 
@@ -62,16 +62,16 @@ impl Rests {
         if now >= self.looked_at + LOOK_GAP {
             self.look(now, &workers(), waited);
         }
-        let excess = if now < self.vigil_until { 0.0 } else { self.queue - SHORT_QUEUE };
+        let excess = if now < self.alert_until { 0.0 } else { self.queue - SHORT_QUEUE };
         REST_FOR_EACH.mul_f32(excess.max(0.0)).min(MAX_REST)
     }
 
     fn look(&mut self, now: Instant, workers: &[u32], waited: impl Fn(u32) -> Option<Duration>) {
-        let spell = now - std::mem::replace(&mut self.looked_at, now);
-        let (count, share_of) = (self.sample.len().max(1), |wait: Duration| wait.div_duration_f32(spell).min(1.0));
+        let interval = now - std::mem::replace(&mut self.looked_at, now);
+        let (count, share_of) = (self.sample.len().max(1), |wait: Duration| wait.div_duration_f32(interval).min(1.0));
         let waits = self.sample.drain(..).filter_map(|(pid, before)| waited(pid)?.checked_sub(before));
         let queue = waits.map(share_of).sum::<f32>() / count as f32 * workers.len() as f32 / self.cores;
-        self.queue += (queue - self.queue) * spell.div_duration_f32(MEMORY).min(1.0);
+        self.queue += (queue - self.queue) * interval.div_duration_f32(MEMORY).min(1.0);
         if workers.len() as f32 > SHORT_QUEUE * self.cores {
             // Neighbours were started together, and are often of one kind.
             let stride = workers.len().div_ceil(SAMPLE);
@@ -86,8 +86,8 @@ impl Rests {
 mod tests {
     use super::*;
 
-    /// The rest on two cores after each spell, in which so many of a hundred workers have been in line.
-    fn rests_ms(spells: &[(u32, u32)]) -> Vec<u128> {
+    /// The rest on two cores after each period, in which so many of a hundred workers have been in line.
+    fn rests_ms(intervals: &[(u32, u32)]) -> Vec<u128> {
         let (mut now, mut waited) = (Instant::now(), [Duration::ZERO; 100]);
         let mut rests = Rests::new(now, 2.0);
         let mut after = |&(looks, in_line): &(u32, u32)| {
@@ -98,7 +98,7 @@ mod tests {
             };
             (0..looks).map(look).fold(Duration::ZERO, |_, rest| rest).as_millis()
         };
-        spells.iter().map(&mut after).collect()
+        intervals.iter().map(&mut after).collect()
     }
 
     #[test]
@@ -109,8 +109,8 @@ mod tests {
     #[test]
     fn it_does_not_rest_for_a_while_after_a_death() {
         let now = Instant::now();
-        let mut rests = Rests { queue: 20.0, looked_at: now + VIGIL, ..Rests::new(now, 1.0) };
-        let is_rest = [(1, 4, now), (2, 5, now), (3, 4, now), (4, 4, now + VIGIL)].map(|(version, living, now)| {
+        let mut rests = Rests { queue: 20.0, looked_at: now + ALERT, ..Rests::new(now, 1.0) };
+        let is_rest = [(1, 4, now), (2, 5, now), (3, 4, now), (4, 4, now + ALERT)].map(|(version, living, now)| {
             rests.handle_view(now, version, || living);
             !rests.length(now, Vec::new, |_| None).is_zero()
         });

@@ -61,7 +61,7 @@ pub type Tally = EnumMap<Count, f64>;
 
 /// When a simulator took new steps on one machine.
 #[derive(Clone, Copy, Debug)]
-pub struct Stint {
+pub struct Span {
     pub first: Time,
     pub last: Time,
     pub longest_pause: Duration,
@@ -85,7 +85,7 @@ pub struct Meter {
     pub task_overhead_us: Histogram<u32>,
     pub put_us: Histogram<u32>,
     queue_us: Histogram<u32>,
-    pub stints: Map<u32, Stint>,
+    pub spans: Map<u32, Span>,
     /// Each run of a link, by chain and depth.
     pub links: Vec<(u32, u32)>,
     /// What drivers' scripts returned, and when.
@@ -103,9 +103,9 @@ fn record(histogram: &mut Histogram<u32>, time: Duration) {
 
 impl Meter {
     pub fn new() -> Self {
-        let (tally, stints, links, endings, wrong) = Default::default();
+        let (tally, spans, links, endings, wrong) = Default::default();
         let [step_overhead_us, task_overhead_us, put_us, queue_us] = [(); 4].map(|()| histogram());
-        Meter { tally, step_overhead_us, task_overhead_us, put_us, queue_us, stints, links, endings, wrong }
+        Meter { tally, step_overhead_us, task_overhead_us, put_us, queue_us, spans, links, endings, wrong }
     }
 
     pub fn add(&mut self, count: Count, amount: u64) {
@@ -125,9 +125,9 @@ impl Meter {
             Note::Wrong(what) => return self.wrong.push(what),
             Note::Task { due, length } => (Count::Tasks, &mut self.task_overhead_us, due, length),
             Note::Step { simulator, due, length } => {
-                let fresh = Stint { first: now, last: now, longest_pause: Duration::ZERO };
-                let stint = self.stints.entry(simulator).or_insert(fresh);
-                (stint.longest_pause, stint.last) = (stint.longest_pause.max(now - stint.last), now);
+                let fresh = Span { first: now, last: now, longest_pause: Duration::ZERO };
+                let span = self.spans.entry(simulator).or_insert(fresh);
+                (span.longest_pause, span.last) = (span.longest_pause.max(now - span.last), now);
                 (Count::Steps, &mut self.step_overhead_us, due, length)
             }
         };

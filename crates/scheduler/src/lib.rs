@@ -18,7 +18,7 @@ mod uplink;
 
 pub use gang::{Room, arrange};
 pub use global::{Global, MAX_DISPLACED};
-pub use local::{Arrival, Function, Local, Mobility, Spell, Surplus, max_wait_after};
+pub use local::{Arrival, BlockedPeriod, Function, Local, Mobility, Surplus, max_wait_after};
 pub use packing::Searches;
 pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};

@@ -57,7 +57,8 @@ impl<I: RecordedInputs> Session<I> {
         self.ask_for_save_of(self.appends.missing)
     }
 
-    /// Whether a thread that belongs to no step may defer its own. What declared code makes is shown too early for that.
+    /// Whether a thread that belongs to no step may defer its own. What deterministic code makes is shown too early for
+    /// that.
     pub fn may_append_unrecorded(&self) -> bool {
         self.runs_behind_gate() && !self.work.has_deterministic_steps()
     }

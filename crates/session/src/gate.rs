@@ -1,19 +1,19 @@
-//! Holds a worker's outputs back until a cut of its process can go with them.
+//! Holds a worker's outputs back until an output snapshot of its process can go with them.
 //!
-//! The cut is taken with those requests still in memory, and the node logs it and them together. So a process that is
-//! restored from it has nothing to send again but its questions. Where there can be no cut, the node is told
-//! to fail the steps that are waiting. Only if the user has allowed it, or if the cut was a precaution, do their outputs
-//! leave all the same. The chain is then behind, and the work item's history is *inexact*.
+//! The snapshot is taken with those requests still in memory, and the node logs it and them together. So a process that
+//! is restored from it has nothing to send again but its questions. Where there can be no snapshot, the node is told
+//! to fail the steps that are waiting. Only if the user has allowed it, or if the snapshot was a precaution, do their
+//! outputs leave all the same. The chain is then behind, and the work item's history is *inexact*.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use upwell_protocol::session::{Cut, InputStream, Notice, Op, PutKind, Request, When};
+use upwell_protocol::session::{InputStream, Notice, Op, OutputSnapshot, PutKind, Request, When};
 use upwell_protocol::{BlobId, CallerId, ObjectId, TaskId, Time, Value};
 
 use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
 
-/// What no output has needed yet goes with a cut of its own once it comes to this.
+/// What no output has needed yet goes with an output snapshot of its own once it comes to this.
 const MAX_RIDING_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +31,7 @@ enum Position {
 enum Class {
     /// It shows something of the process.
     Output,
-    /// It is part of the history, which must end where the last cut was taken. But nobody waits for it.
+    /// It is part of the history, which must end where the last output snapshot was taken. But nobody waits for it.
     Rider,
     /// It keeps its place behind any output.
     Follower,
@@ -48,7 +48,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::HasChanged(When::Now) => Class::Rider,
         Op::HasChanged(_) | Op::WillAppend(_) | Op::HasAppended(_) => Class::Free,
         Op::Wait { .. } if within.is_none() => Class::Follower,
-        // The last cut holds all that the process had refs to, so to let go of anything takes another.
+        // The last output snapshot holds all that the process had refs to, so to let go of anything takes another.
         Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,
         Op::Checkpoint { state: Some(_), .. } => Class::Output,
         _ if op.is_output() => Class::Output,
@@ -56,7 +56,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Begin
         | Op::Dying
         | Op::Warn { .. }
-        | Op::Cut(_)
+        | Op::OutputSnapshot(_)
         | Op::Uncover
         | Op::Inexact(_)
         | Op::Obstructed(_)
@@ -67,7 +67,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
     }
 }
 
-/// Whether a process that is restored from an earlier cut would disagree with it.
+/// Whether a process that is restored from an earlier output snapshot would disagree with it.
 fn outdates_chain(request: &Request) -> bool {
     matches!(class_of(request), Class::Output | Class::Rider) && !matches!(request.op, Op::Release(_) | Op::Flush)
 }
@@ -85,24 +85,24 @@ pub(crate) struct Gate {
     position: Position,
     held: VecDeque<(Request, Vec<Staged>)>,
     riding_bytes: usize,
-    /// Something that is held needs a cut, beyond what the one under way covers.
+    /// Something that is held needs an output snapshot, beyond what the one under way covers.
     is_due: bool,
-    /// A print may show what only the next cut will have.
+    /// A print may show what only the next output snapshot will have.
     has_printed_draw: bool,
-    /// Another cut is wanted soon, though nothing waits for it.
+    /// Another output snapshot is wanted soon, though nothing waits for it.
     is_stale: bool,
-    /// A cut is under way, and covers so many of those that are held.
+    /// An output snapshot is under way, and covers so many of those that are held.
     sealed: Option<usize>,
     /// It was told to open meanwhile, and to be left so.
     opens_to: Option<Position>,
     /// They go out ahead of all else.
     released: VecDeque<Output>,
     awaits_verdict: bool,
-    /// A thread stands still until the next cut.
+    /// A thread stands still until the next output snapshot.
     is_urgent: bool,
     changes: u64,
     has_chain: bool,
-    /// Nothing has left since the chain's last cut.
+    /// Nothing has left since the chain's last output snapshot.
     is_current: bool,
     is_in_reserve: bool,
     reserves_next: bool,
@@ -113,19 +113,20 @@ pub(crate) struct Gate {
     late_turns: Vec<Request>,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
-    /// Those of them that were to go with a cut that was given up. None if the next cut must name them all.
+    /// Those of them that were to go with an output snapshot that was given up. None if the next snapshot must name
+    /// them all.
     unsent_holds: Option<BTreeSet<ObjectId>>,
-    /// The chain holds more, for the sake of earlier cuts that a step which keeps crashing may go back to.
+    /// The chain holds more, for the sake of earlier output snapshots that a step which keeps crashing may go back to.
     has_spare_holds: bool,
     /// What is asked now is for the sake of a checkpoint, which outputs may be waiting for. So it is not held.
     is_bypassed: bool,
 }
 
-/// A cut that may be taken now.
+/// An output snapshot that may be taken now.
 #[derive(Debug)]
 pub struct Seal {
     pub begun: Vec<TaskId>,
-    /// These two are as in [`Cut`].
+    /// These two are as in [`OutputSnapshot`].
     pub is_reserve: bool,
     pub is_optional: bool,
     holds: Vec<ObjectId>,
@@ -177,7 +178,7 @@ impl Gate {
                 return Some(output);
             }
             match outputs.pop_front()? {
-                // An output would have to leave without its cut, so the node is left to drop that image.
+                // An output would have to leave without its output snapshot, so the node is left to drop that image.
                 Output::Request(Request { op: Op::BeginCheckpoint, .. }, _) if self.holds_any_output() => {}
                 Output::Request(request, _) if self.owes_notice && is_turns(&request) => self.late_turns.push(request),
                 Output::Request(request, blobs) if self.must_hold(&request) => self.hold(request, blobs),
@@ -202,7 +203,7 @@ impl Gate {
             self.is_bypassed && !request.confirm && request.within.is_none() && !self.rests_on_held(request);
         match (self.position, class_of(request), &request.op) {
             (Position::Open, ..) => false,
-            // No cut will come, and its last words may say why.
+            // No output snapshot will come, and its last words may say why.
             (.., Op::Dying) if self.sealed.is_none() => {
                 self.release_those(is_print);
                 false
@@ -226,7 +227,7 @@ impl Gate {
                 self.cancel_releases(objects);
                 false
             }
-            // It marks a place in the history, and no cut can be taken until its image is done.
+            // It marks a place in the history, and no output snapshot can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {
                 // Nothing goes back past a checkpoint, which may be for the sake of freeing just those.
                 if self.has_spare_holds {
@@ -257,7 +258,7 @@ impl Gate {
     }
 
     /// For what the lease holds again, such as the image on which a new base rests. A release that is still held back
-    /// would free that ahead of the cut which names it.
+    /// would free that ahead of the output snapshot which names it.
     fn cancel_releases(&mut self, objects: &[ObjectId]) {
         for (request, _) in &mut self.held {
             if let Op::Release(ids) = &mut request.op {
@@ -278,7 +279,7 @@ impl Gate {
         self.held.push_back((request, blobs));
     }
 
-    /// Beyond what the cut that is under way has.
+    /// Beyond what the output snapshot that is under way has.
     fn would_print_show_news(&self) -> bool {
         self.has_printed_draw || self.held.iter().skip(self.sealed.unwrap_or(0)).any(|(it, _)| outdates_chain(it))
     }
@@ -299,7 +300,7 @@ impl Gate {
     }
 
     /// For anything but prints.
-    fn needs_cut(&self) -> bool {
+    fn needs_output_snapshot(&self) -> bool {
         let lacks_state = |(it, _): &(Request, _)| match &it.op {
             Op::Finish(finish) => finish.checkpoint.is_none(),
             Op::Flush => true,
@@ -348,20 +349,21 @@ impl Gate {
 }
 
 impl<I: RecordedInputs> Session<I> {
-    /// From the next output on, each waits for a cut.
+    /// From the next output on, each waits for an output snapshot.
     pub fn arm_gate(&mut self) {
         if self.gate.position == Position::Open && !self.gate.is_abandoned {
             self.gate.position = Position::Ajar;
         }
     }
 
-    /// Lets out all that is held, with no cut, and holds nothing more until [`Session::arm_gate`].
+    /// Lets out all that is held, with no output snapshot, and holds nothing more until [`Session::arm_gate`].
     pub fn open_gate(&mut self) {
         self.sort_outputs();
         self.gate.open(Position::Open);
     }
 
-    /// The same, but a cut in reserve stays there. The node outdates that by itself at a step's next output.
+    /// The same, but an output snapshot in reserve stays there. The node outdates that by itself at a step's next
+    /// output.
     pub fn open_gate_past_reserve(&mut self) {
         if self.gate.is_in_reserve && self.gate.sealed.is_none() {
             self.gate.holds = None;
@@ -369,7 +371,8 @@ impl<I: RecordedInputs> Session<I> {
         self.open_gate();
     }
 
-    /// The same for a process that is ending. Its last cut stays good unless it adds to its history after all.
+    /// The same for a process that is ending. Its last output snapshot stays good unless it adds to its history after
+    /// all.
     pub fn open_gate_for_exit(&mut self) {
         self.sort_outputs();
         let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain(it));
@@ -383,8 +386,8 @@ impl<I: RecordedInputs> Session<I> {
         self.open_gate();
     }
 
-    /// The one way out for an output that needs a cut and can have none: the node is told why, ahead of all that is
-    /// held. Unless it `is_change`, which a thread makes by itself, nothing is said if no output is held.
+    /// The one way out for an output that needs an output snapshot and can have none: the node is told why, ahead of
+    /// all that is held. Unless it `is_change`, which a thread makes by itself, nothing is said if no output is held.
     pub fn pass_inexact(&mut self, reason: &str, is_change: bool) {
         self.sort_outputs();
         if is_change || self.gate.holds_any_output() {
@@ -393,15 +396,17 @@ impl<I: RecordedInputs> Session<I> {
         self.uncover();
     }
 
-    /// For a cut that could not be had. Returns whether what is held can do without it, and has been seen to. A chain
-    /// that is current stays so if nothing waits, and a reply that has a checkpoint needs no cut.
-    pub fn forgo_cut(&mut self, reason: &str, is_change: bool) -> bool {
+    /// For an output snapshot that could not be had. Returns whether what is held can do without it, and has been seen
+    /// to. A chain that is current stays so if nothing waits, and a reply that has a checkpoint needs no snapshot.
+    pub fn forgo_output_snapshot(&mut self, reason: &str, is_change: bool) -> bool {
         self.sort_outputs();
-        let needs_cut = is_change || self.gate.needs_cut() || self.gate.held.iter().any(|(it, _)| is_print(it));
-        if needs_cut && !self.work.may_diverge {
+        let needs_output_snapshot =
+            is_change || self.gate.needs_output_snapshot() || self.gate.held.iter().any(|(it, _)| is_print(it));
+        if needs_output_snapshot && !self.work.may_diverge {
             return false;
         }
-        if !needs_cut && !self.gate.holds_any_output() && self.gate.is_current && self.gate.sealed.is_none() {
+        if !needs_output_snapshot && !self.gate.holds_any_output() && self.gate.is_current && self.gate.sealed.is_none()
+        {
             (self.gate.is_due, self.gate.is_stale) = (false, false);
             self.gate.unseal();
         } else {
@@ -414,26 +419,28 @@ impl<I: RecordedInputs> Session<I> {
     /// No step fails for a print: if only those wait, they leave, and the chain stays as it is.
     pub fn report_obstacle(&mut self, reason: &str, is_change: bool) {
         self.sort_outputs();
-        if !is_change && !self.gate.needs_cut() && self.gate.held.iter().any(|(it, _)| is_print(it)) {
+        if !is_change && !self.gate.needs_output_snapshot() && self.gate.held.iter().any(|(it, _)| is_print(it)) {
             return self.gate.release_those(is_print);
         }
         self.gate.release(Some((Op::Obstructed(reason.into()), Vec::new())), 0);
     }
 
-    /// Whether a cut of this moment would go with no call, item or reply, so that a step could go back past it.
+    /// Whether an output snapshot of this moment would go with no call, item or reply, so that a step could go back
+    /// past it.
     pub fn is_quiet(&mut self) -> bool {
         self.sort_outputs();
         !self.work.begun().is_empty() && self.gate.held.iter().all(|(request, _)| request.op.is_quiet())
     }
 
-    /// Opens it for good. A cut that is under way is never sent.
+    /// Opens it for good. An output snapshot that is under way is never sent.
     pub fn abandon_gate(&mut self) {
         (self.gate.sealed, self.gate.is_abandoned) = (None, true);
         self.open_gate();
     }
 
     /// A task is about to end, and its chain with it. The node need hear no more of that, unless an output is held.
-    /// Returns the prints that have waited for a cut. They are to follow its result, which takes the place of that.
+    /// Returns the prints that have waited for an output snapshot. They are to follow its result, which takes the place
+    /// of that.
     pub(crate) fn end_chain(&mut self) -> Vec<Op> {
         self.sort_outputs();
         let mut prints = VecDeque::new();
@@ -446,18 +453,18 @@ impl<I: RecordedInputs> Session<I> {
         prints.into_iter().map(|(request, _)| request.op).collect()
     }
 
-    /// It `needs_cut` if it may show what is in no input log.
-    pub fn print(&mut self, driver: CallerId, notice: Notice, needs_cut: bool) {
-        self.gate.has_printed_draw |= needs_cut && self.gate.position != Position::Open;
+    /// It `needs_output_snapshot` if it may show what is in no input log.
+    pub fn print(&mut self, driver: CallerId, notice: Notice, needs_output_snapshot: bool) {
+        self.gate.has_printed_draw |= needs_output_snapshot && self.gate.position != Position::Open;
         self.tell(None, Op::Notify { driver, notice });
     }
 
-    /// Of what waits for the next cut.
+    /// Of what waits for the next output snapshot.
     pub fn riding_bytes(&self) -> usize {
         self.gate.riding_bytes
     }
 
-    /// A reply has been repeated. The node keeps no cut until it has compared that.
+    /// A reply has been repeated. The node keeps no output snapshot until it has compared that.
     pub(crate) fn pass_replayed(&mut self) {
         self.sort_outputs();
         if self.gate.position == Position::Closed && self.gate.opens_to.is_none() {
@@ -466,11 +473,11 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// The outside is about to be changed by a request that is logged, and that only a replay knows how to settle.
-    pub fn reserve_next_cut(&mut self) {
+    pub fn reserve_next_output_snapshot(&mut self) {
         self.gate.reserves_next = self.gate.position != Position::Open;
     }
 
-    /// The outside is about to be changed in a way that the last cut would not agree with.
+    /// The outside is about to be changed in a way that the last output snapshot would not agree with.
     pub fn uncover(&mut self) {
         self.gate.give_owed_notice();
         self.gate.changes += 1;
@@ -491,66 +498,68 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.is_bypassed = is_bypassed;
     }
 
-    /// Asks for a cut even if no output does, so that the chain is current and nothing is held.
-    pub fn ask_for_cut(&mut self) {
+    /// Asks for an output snapshot even if no output does, so that the chain is current and nothing is held.
+    pub fn ask_for_output_snapshot(&mut self) {
         self.sort_outputs();
         if self.gate.has_lapsed() || self.gate.has_holding() {
             (self.gate.position, self.gate.is_due) = (Position::Closed, true);
         }
     }
 
-    /// Has a cut taken from now on, unless the gate is open, even if the chain is current and nothing is held.
-    pub fn demand_cut(&mut self) {
+    /// Has an output snapshot taken from now on, unless the gate is open, even if the chain is current and nothing is
+    /// held.
+    pub fn demand_output_snapshot(&mut self) {
         self.gate.is_stale = true;
-        self.ask_for_cut();
+        self.ask_for_output_snapshot();
     }
 
     /// The same, but it may wait a moment for an output that would need one anyway.
-    pub fn wish_for_cut(&mut self) {
+    pub fn want_output_snapshot(&mut self) {
         self.gate.is_stale = true;
     }
 
-    /// For a logged change. The cut finds its thread in the change, and is kept in reserve.
-    /// A save that only `follows_up` a change, or precedes one that may be made twice, can do with an earlier such cut.
-    /// A replay that `has_changes_ahead` must, since its own would replace the one that it needs if those differ.
-    pub fn cut_for_change(&mut self, follows_up: bool, has_changes_ahead: bool) {
+    /// For a logged change. The output snapshot finds its thread in the change, and is kept in reserve.
+    /// A save that only `follows_up` a change, or precedes one that may be made twice, can do with an earlier such
+    /// snapshot. A replay that `has_changes_ahead` must, since its own would replace the one that it needs if those
+    /// differ.
+    pub fn snapshot_for_change(&mut self, follows_up: bool, has_changes_ahead: bool) {
         self.gate.give_owed_notice();
         self.gate.changes += 1;
         self.lead.note_change();
         let has_reserve = self.gate.is_in_reserve || (has_changes_ahead && !self.gate.has_chain);
-        if follows_up && has_reserve { self.wish_for_cut() } else { _ = self.hurry_cut() }
+        if follows_up && has_reserve { self.want_output_snapshot() } else { _ = self.hurry_output_snapshot() }
     }
 
-    /// Whether the next cut can be a delta, as far as the node goes.
+    /// Whether the next output snapshot can be a delta, as far as the node goes.
     pub fn has_chain(&self) -> bool {
         self.gate.has_chain
     }
 
     /// For a thread that is about to wait for one. Returns false if the gate is open.
-    pub fn hurry_cut(&mut self) -> bool {
-        self.demand_cut();
+    pub fn hurry_output_snapshot(&mut self) -> bool {
+        self.demand_output_snapshot();
         self.gate.is_urgent = self.gate.position != Position::Open;
         self.gate.is_urgent
     }
 
     /// Whether a thread may be waiting for something that is held.
-    pub fn is_cut_awaited(&self) -> bool {
+    pub fn is_output_snapshot_awaited(&self) -> bool {
         let can_wait = |it: &Request| {
             matches!(class_of(it), Class::Rider | Class::Print) || matches!(it.op, Op::Hold(_) | Op::Release(_))
         };
         self.gate.is_urgent || !self.gate.held.iter().all(|(request, _)| can_wait(request))
     }
 
-    pub fn is_cut_urgent(&self) -> bool {
+    pub fn is_output_snapshot_urgent(&self) -> bool {
         self.gate.is_urgent
     }
 
-    /// Whether the node has kept a cut with the last outputs.
+    /// Whether the node has kept an output snapshot with the last outputs.
     pub fn is_covered(&self) -> bool {
         self.gate.has_chain && self.gate.position == Position::Closed && self.gate.holds.is_some()
     }
 
-    /// The same, and a recovery would go on from that cut.
+    /// The same, and a recovery would go on from that output snapshot.
     pub(crate) fn has_current_chain(&self) -> bool {
         self.is_covered() && !self.gate.is_in_reserve
     }
@@ -570,8 +579,8 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.released.extend(passed);
     }
 
-    /// For a replay, which can have no cut. It lets out one output, since the next may be the first new one.
-    /// Returns false if it must first hear whether the last has brought it to the end of its history.
+    /// For a replay, which can have no output snapshot. It lets out one output, since the next may be the first new
+    /// one. Returns false if it must first hear whether the last has brought it to the end of its history.
     pub fn pass_repeat(&mut self) -> bool {
         self.sort_outputs();
         if self.gate.position == Position::Open {
@@ -579,7 +588,7 @@ impl<I: RecordedInputs> Session<I> {
         }
         if self.work.has_finished_steps() {
             self.gate.open(Position::Ajar);
-        } else if self.may_cut() {
+        } else if self.may_take_output_snapshot() {
             self.gate.pass_first();
         } else {
             return false;
@@ -587,7 +596,7 @@ impl<I: RecordedInputs> Session<I> {
         true
     }
 
-    /// Does without the cut that is due, unless an output or a thread waits for it. Returns whether it has.
+    /// Does without the output snapshot that is due, unless an output or a thread waits for it. Returns whether it has.
     pub fn pass_if_idle(&mut self) -> bool {
         self.sort_outputs();
         // A flush would have passed a moment earlier, while the gate was ajar.
@@ -599,7 +608,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// Whether the process is known to have nothing left to replay. Its node has the last word.
-    pub fn may_cut(&self) -> bool {
+    pub fn may_take_output_snapshot(&self) -> bool {
         !self.gate.is_abandoned && !self.work.has_finished_steps() && self.has_identities()
     }
 
@@ -609,9 +618,13 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// Call just before the process is stopped, with all that it has `refs` to. If it `may_have_more`, the chain gives
-    /// up none of its holds. Then call [`Session::send_cut`], [`Session::give_up_cut`] or [`Session::resume_from_cut`].
+    /// up none of its holds. Then call [`Session::send_output_snapshot`], [`Session::give_up_output_snapshot`] or
+    /// [`Session::resume_from_output_snapshot`].
     pub fn seal(&mut self, mut refs: BTreeSet<ObjectId>, may_have_more: bool) -> Seal {
-        assert!(self.gate.sealed.is_none() && !self.gate.awaits_verdict, "a worker has one cut under way at most");
+        assert!(
+            self.gate.sealed.is_none() && !self.gate.awaits_verdict,
+            "a worker has one output snapshot under way at most"
+        );
         self.decline();
         self.gate.is_urgent = false;
         let begun = self.work.begun();
@@ -637,7 +650,7 @@ impl<I: RecordedInputs> Session<I> {
         Seal { begun, is_reserve: gate.is_stale, is_optional: true, holds, has_all_holds }
     }
 
-    pub fn send_cut(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
+    pub fn send_output_snapshot(&mut self, seal: Seal, state: Value, is_base: bool, blobs: Vec<Staged>) {
         if self.gate.is_abandoned {
             return;
         }
@@ -648,14 +661,23 @@ impl<I: RecordedInputs> Session<I> {
             holds = gate.holds.iter().flatten().copied().collect();
         }
         let count = gate.sealed.expect("it was sealed");
-        let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun, is_reserve, is_optional };
-        gate.release(Some((Op::Cut(cut.into()), blobs)), count);
+        let output_snapshot = OutputSnapshot {
+            requests: count as u32,
+            state,
+            is_base,
+            holds,
+            has_all_holds,
+            begun,
+            is_reserve,
+            is_optional,
+        };
+        gate.release(Some((Op::OutputSnapshot(output_snapshot.into()), blobs)), count);
         (gate.awaits_verdict, gate.is_in_reserve) = (true, is_reserve);
         gate.unseal();
     }
 
-    /// The process could not be cut. The outputs go on waiting, for another try or for [`Session::open_gate`].
-    pub fn give_up_cut(&mut self, seal: Seal) {
+    /// The process could not be captured. The outputs go on waiting, for another try or for [`Session::open_gate`].
+    pub fn give_up_output_snapshot(&mut self, seal: Seal) {
         self.sort_outputs();
         self.gate.reserves_next |= seal.is_reserve;
         let may_add = !seal.has_all_holds && self.gate.unsent_holds.is_some();
@@ -663,16 +685,23 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.unseal();
     }
 
-    /// In a process that has been restored from the cut that it had sealed, and now speaks for another worker.
-    /// The lease is to take `holds`, and what the sealed requests have made if some thread `may_have_more`.
-    pub fn resume_from_cut(&mut self, now: Time, identity: Identity, mut holds: Vec<ObjectId>, may_have_more: bool) {
+    /// In a process that has been restored from the output snapshot that it had sealed, and now speaks for another
+    /// worker. The lease is to take `holds`, and what the sealed requests have made if some thread `may_have_more`.
+    pub fn resume_from_output_snapshot(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        mut holds: Vec<ObjectId>,
+        may_have_more: bool,
+    ) {
         self.outputs.clear();
         self.take_over_identity(identity);
         let gate = &mut self.gate;
         let applied = mem::take(&mut gate.held);
-        assert_eq!(gate.sealed, Some(applied.len()), "nothing is said between a seal and its cut");
+        assert_eq!(gate.sealed, Some(applied.len()), "nothing is said between a seal and its output snapshot");
         gate.released.clear();
-        // Its cut is in reserve no more. Another in the same place would pass for progress, if it keeps crashing.
+        // Its output snapshot is in reserve no more. Another in the same place would pass for progress, if it keeps
+        // crashing.
         (gate.is_in_reserve, gate.is_stale) = (false, false);
         (gate.sealed, gate.opens_to, gate.awaits_verdict) = (None, None, false);
         (gate.has_chain, gate.is_current) = (true, true);
@@ -680,9 +709,9 @@ impl<I: RecordedInputs> Session<I> {
         holds.extend(on_lease.flat_map(|(request, _)| made_by(request)));
 
         self.write_by = None;
-        self.work.go_on_from_cut();
-        self.inputs.go_on_from_cut(&self.work.begun());
-        self.lead.go_on_from_cut();
+        self.work.go_on_from_output_snapshot();
+        self.inputs.go_on_from_output_snapshot(&self.work.begun());
+        self.lead.go_on_from_output_snapshot();
         self.requests.send(&mut self.outputs, None, false, Op::Restored, Vec::new());
         self.requests.send(&mut self.outputs, None, false, Op::KnowsLead, Vec::new());
         self.requests.send(&mut self.outputs, None, false, Op::Hold(holds), Vec::new());
@@ -692,13 +721,14 @@ impl<I: RecordedInputs> Session<I> {
                 self.requests.send(&mut self.outputs, Some(step), false, Op::InputStream(input_stream), Vec::new());
             }
         }
-        self.requests.go_on_from_cut(now, &mut self.outputs);
+        self.requests.go_on_from_output_snapshot(now, &mut self.outputs);
         // None of this shows anything new, and the chain has it all.
         self.gate.released.append(&mut self.outputs);
         self.write(Urgency::Now);
     }
 
-    /// Follows that, for what only the restore has held. It needs no cut, and one for it would pass for progress.
+    /// Follows that, for what only the restore has held. It needs no output snapshot, and one for it would pass for
+    /// progress.
     pub fn release_after_restore(&mut self, objects: Vec<ObjectId>) {
         self.release(objects);
         self.gate.released.append(&mut self.outputs);

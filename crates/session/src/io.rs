@@ -111,7 +111,7 @@ pub trait RecordedInputs: Default {
     fn forget(&mut self, _step: TaskId) {}
 
     /// The process has been restored in the middle of these steps, and has nothing of them to repeat.
-    fn go_on_from_cut(&mut self, _begun: &[TaskId]) {}
+    fn go_on_from_output_snapshot(&mut self, _begun: &[TaskId]) {}
 }
 
 /// For programs that record nothing.

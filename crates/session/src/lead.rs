@@ -6,8 +6,8 @@
 //! A worker that *runs ahead* waits for no save as it submits or reads, since its output gate waits in their place. One
 //! that is *exposed* can show things with no call that a gate could hold, so it is told nothing until that is saved.
 //!
-//! A submission that is held for a cut has not reached the node, and [`Op::AwaitSave`] would overtake it. So the gate
-//! first waits for that cut.
+//! A submission that is held for an output snapshot has not reached the node, and [`Op::AwaitSave`] would overtake it.
+//! So the gate first waits for that snapshot.
 
 use std::collections::VecDeque;
 
@@ -22,8 +22,8 @@ use crate::{Delivery, Fault, RecordedInputs, Session, Urgency, Want};
 /// each record in memory.
 const MAX_UNAWAITED_BYTES: u64 = 32 << 20;
 
-/// After a change to the outside, so many submissions wait for their cuts. Such a cut finds its thread at rest, where a
-/// later one might find it in the middle of the next change, and have to be kept in reserve.
+/// After a change to the outside, so many submissions wait for their output snapshots. Such a snapshot finds its thread
+/// at rest, where a later one might find it in the middle of the next change, and have to be kept in reserve.
 const WAITS_AFTER_CHANGE: u32 = 8;
 
 #[derive(Clone, Default)]
@@ -32,10 +32,10 @@ pub(crate) struct Lead {
     known: u64,
     /// Covers what it has read or made by running ahead.
     ahead: u64,
-    /// The last submission that has not waited for its cut, until `ahead` covers it.
-    ahead_of_cut: Option<u64>,
+    /// The last submission that has not waited for its output snapshot, until `ahead` covers it.
+    ahead_of_output_snapshot: Option<u64>,
     /// How many have waited for theirs since the last change to the outside.
-    waits_for_cuts: u32,
+    waits_for_output_snapshots: u32,
     /// The last [`Op::AwaitSave`], and the last that has been answered.
     asked: u64,
     answered: u64,
@@ -72,11 +72,11 @@ impl Lead {
     }
 
     pub fn note_change(&mut self) {
-        self.waits_for_cuts = 0;
+        self.waits_for_output_snapshots = 0;
     }
 
     /// In a process that now speaks to another node, which will say again whatever it is to know.
-    pub fn go_on_from_cut(&mut self) {
+    pub fn go_on_from_output_snapshot(&mut self) {
         (self.is_allowed, self.withholds_until, self.withheld) = Default::default();
     }
 }
@@ -94,7 +94,7 @@ impl<I: RecordedInputs> Session<I> {
         self.lead.is_exposed = is_exposed;
     }
 
-    /// Whether it runs ahead just now, and its requests reach the node with no wait for a cut.
+    /// Whether it runs ahead just now, and its requests reach the node with no wait for an output snapshot.
     pub fn runs_behind_gate(&self) -> bool {
         self.may_lead() && !self.is_gated()
     }
@@ -108,8 +108,8 @@ impl<I: RecordedInputs> Session<I> {
         if !self.is_gated() {
             return self.may_lead();
         }
-        let is_steady = self.lead.waits_for_cuts == WAITS_AFTER_CHANGE;
-        self.lead.waits_for_cuts += u32::from(!is_steady);
+        let is_steady = self.lead.waits_for_output_snapshots == WAITS_AFTER_CHANGE;
+        self.lead.waits_for_output_snapshots += u32::from(!is_steady);
         is_steady && self.may_lead() && self.has_current_chain()
     }
 
@@ -118,20 +118,20 @@ impl<I: RecordedInputs> Session<I> {
         self.lead.note_change();
     }
 
-    /// If a submission has run ahead of its cut, has that taken, and returns what to wait for. Then call
-    /// [`Session::note_cut_for_lead`], and catch up.
-    pub fn hurry_cut_for_lead(&mut self) -> Option<Want> {
-        let want = Want::Passed(self.lead.ahead_of_cut?);
+    /// If a submission has run ahead of its output snapshot, has that taken, and returns what to wait for. Then call
+    /// [`Session::note_output_snapshot_for_lead`], and catch up.
+    pub fn hurry_output_snapshot_for_lead(&mut self) -> Option<Want> {
+        let want = Want::Passed(self.lead.ahead_of_output_snapshot?);
         self.sort_outputs();
         if !self.is_met(want) {
-            self.hurry_cut();
+            self.hurry_output_snapshot();
         }
         Some(want)
     }
 
-    pub fn note_cut_for_lead(&mut self, met: Want) {
+    pub fn note_output_snapshot_for_lead(&mut self, met: Want) {
         self.lead.ahead = self.requests.last_number + 1;
-        self.lead.ahead_of_cut.take_if(|number| Want::Passed(*number) == met);
+        self.lead.ahead_of_output_snapshot.take_if(|number| Want::Passed(*number) == met);
     }
 
     /// The workers of a program that has chosen to run ahead have no gate.
@@ -188,7 +188,7 @@ impl<I: RecordedInputs> Session<I> {
     pub(crate) fn note_ahead_to(&mut self, number: u64) {
         self.lead.ahead = self.lead.ahead.max(number);
         if self.is_gated() {
-            self.lead.ahead_of_cut = Some(number);
+            self.lead.ahead_of_output_snapshot = Some(number);
         }
     }
 
@@ -201,7 +201,7 @@ impl<I: RecordedInputs> Session<I> {
         self.saves && !self.lead.is_over
     }
 
-    /// What to wait for, unless all that the process knows of is saved. It never calls for a cut.
+    /// What to wait for, unless all that the process knows of is saved. It never calls for an output snapshot.
     pub fn catch_up(&mut self) -> Option<Want> {
         self.await_save(self.lead.known.max(self.lead.ahead))
     }
@@ -220,18 +220,18 @@ impl<I: RecordedInputs> Session<I> {
         })
     }
 
-    /// The same as the first, and for the inputs that have been sent, unless they wait for a cut.
+    /// The same as the first, and for the inputs that have been sent, unless they wait for an output snapshot.
     pub fn catch_up_with_inputs(&mut self) -> Option<Want> {
         self.await_save(self.lead.known.max(self.lead.ahead).max(self.requests.last_inputs))
     }
 
-    /// Whether its orders and its inputs are saved, together with any cut that they have waited for.
+    /// Whether its orders and its inputs are saved, together with any output snapshot that they have waited for.
     pub fn is_past_confirmed(&self) -> bool {
         self.requests.is_replicated(self.lead.known.max(self.requests.last_inputs))
     }
 
     /// Whether any have been sent that are not saved, and that [`Session::catch_up`] would not wait for. They may have
-    /// gone ahead of a print or a request for a cut, or be held for one.
+    /// gone ahead of a print or a request for an output snapshot, or be held for one.
     pub fn has_unawaited_inputs(&self) -> bool {
         let number = self.requests.last_inputs;
         let is_awaited = number <= self.lead.known.max(self.lead.ahead).max(self.lead.answered) && !self.is_gated();

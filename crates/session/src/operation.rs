@@ -57,15 +57,15 @@ pub enum Want {
     /// Little enough is unsaved that more may be sent.
     Room,
     Order,
-    /// An output waits for a cut, which could be taken now.
-    Cut,
+    /// An output waits for an output snapshot, which could be taken now.
+    OutputSnapshot,
     /// The same, or else the chain is behind and could be brought up to date.
-    CutOrLapse,
+    OutputSnapshotOrLapse,
     /// No output is held.
     Release,
     /// None up to this request is.
     Passed(u64),
-    /// The node has said whether it keeps the last cut.
+    /// The node has said whether it keeps the last output snapshot.
     Verdict,
     /// It has said of each request of a replay whether there are more to repeat.
     Identities,

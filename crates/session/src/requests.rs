@@ -29,7 +29,7 @@ pub enum Answer {
     Identity(Option<TaskId>),
     /// It depends on a quarantined shard, as this says.
     Stuck(String),
-    /// `None` in a process that has gone on from a cut, and so is never told.
+    /// `None` in a process that has gone on from an output snapshot, and so is never told.
     Appended(Option<Appended>),
 }
 
@@ -251,8 +251,8 @@ impl Requests {
         self.questions.range(..number).any(|(_, question)| question.replay_of.is_some())
     }
 
-    /// The log has all that was sent before the cut, as it was proposed.
-    pub fn go_on_from_cut(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
+    /// The log has all that was sent before the output snapshot, as it was proposed.
+    pub fn go_on_from_output_snapshot(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
         let proposals = self.questions.extract_if(.., |_, question| question.replay_of.is_some());
         self.answers.extend(proposals.map(|(_, question)| (question.ticket, Answer::Identity(None))));
         let appends = self.questions.extract_if(.., |_, question| question.repeat.is_none());

@@ -226,7 +226,7 @@ impl<I: RecordedInputs> Session<I> {
         let step = if matches!(purpose, Purpose::Code | Purpose::Backlog) { None } else { self.speak_for(context) };
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.derivable);
         let is_owed_save = self.saves && purpose == Purpose::Shown && !is_excused;
-        // What no step makes may be refused, and its maker is told that. Declared code has rules of its own.
+        // What no step makes may be refused, and its maker is told that. Deterministic code has rules of its own.
         let is_plain_step = step.is_some_and(|step| !step.deterministic);
         let is_ahead = self.lead.has_room_for(&op) && is_owed_save && is_plain_step && self.admit_ahead();
         let needs_save = is_owed_save && !is_ahead;

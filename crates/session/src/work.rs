@@ -26,7 +26,7 @@ pub enum Order {
         pieces: Vec<Bytes>,
         skipped: Vec<TaskId>,
     },
-    Farewell,
+    ShutdownHook,
     /// From another of the worker's own threads.
     Wake,
 }
@@ -40,7 +40,7 @@ impl Order {
     pub fn spec(&self) -> Option<&Spec> {
         match self {
             Order::Run(Run { spec, .. }, _) | Order::Restore { spec, .. } => Some(spec),
-            Order::Checkpoint(_) | Order::Turns { .. } | Order::Farewell | Order::Wake => None,
+            Order::Checkpoint(_) | Order::Turns { .. } | Order::ShutdownHook | Order::Wake => None,
         }
     }
 }
@@ -295,7 +295,7 @@ impl Work {
     }
 
     /// Drops the orders that the new node will give again.
-    pub(crate) fn go_on_from_cut(&mut self) {
+    pub(crate) fn go_on_from_output_snapshot(&mut self) {
         self.steps.values_mut().chain(&mut self.background).for_each(|step| step.replaying = false);
         self.is_checkpoint_order_void = self.is_checkpoint_order_void.map(|_| true);
         self.cancelled.retain(|step| self.steps.contains_key(step));
@@ -303,7 +303,7 @@ impl Work {
     }
 
     /// When the oldest step began that could have a savepoint.
-    pub fn oldest_undeclared(&self) -> Option<Time> {
+    pub fn oldest_nondeterministic(&self) -> Option<Time> {
         let steps = self.steps.values().filter(|_| !self.is_concurrent && !self.keeps_no_history);
         steps.filter(|step| !step.deterministic).map(|step| step.began).min()
     }

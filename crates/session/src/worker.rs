@@ -13,7 +13,7 @@ impl<I: RecordedInputs> Session<I> {
         let was_bundled = self.work.is_next_bundled();
         let order = self.work.take(now)?;
         match order {
-            Order::Farewell => self.lead.end(),
+            Order::ShutdownHook => self.lead.end(),
             Order::Run(..) | Order::Restore { .. } | Order::Turns { .. } => self.note_lead(),
             Order::Checkpoint(_) | Order::Wake => {}
         }

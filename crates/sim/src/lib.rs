@@ -38,7 +38,7 @@ pub use outage::run_outage;
 pub use rng::{Rng, mix};
 pub use run::{
     Report, run_ahead, run_behind_gates, run_dense, run_in_memory, run_panics, run_seed, run_seeds, run_sick,
-    run_with_appends, run_with_cuts, run_with_reserves,
+    run_with_appends, run_with_output_snapshots, run_with_reserves,
 };
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;

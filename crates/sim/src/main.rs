@@ -5,7 +5,7 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
     Detail, Report, run_ahead, run_behind_gates, run_broken_links, run_dense, run_in_memory, run_outage, run_panics,
-    run_seed, run_seeds, run_sick, run_sparse_links, run_tight_disks, run_with_appends, run_with_cuts,
+    run_seed, run_seeds, run_sick, run_sparse_links, run_tight_disks, run_with_appends, run_with_output_snapshots,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -50,7 +50,7 @@ struct Options {
     /// In place of the usual faults, cut all power. A machine never returns, or a disk is old, or both.
     #[arg(long, group = "faults")]
     outage: bool,
-    /// Let most workers send a cut with each batch of their outputs.
+    /// Let most workers send an output snapshot with each batch of their outputs.
     #[arg(long, group = "faults")]
     cuts: bool,
     /// Let steps have their nodes append to files.
@@ -125,7 +125,7 @@ fn main() -> ExitCode {
     } else if sick {
         run_sick
     } else if cuts {
-        run_with_cuts
+        run_with_output_snapshots
     } else if appends {
         run_with_appends
     } else if panics {

@@ -55,26 +55,27 @@ pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { ahead_percent: 80, ..Setup::draw(seed) }, trace.into())
 }
 
-/// The same, and workers run ahead behind their gates. Some runs have cuts or appends too, or programs with no gates.
+/// The same, and workers run ahead behind their gates. Some runs have output snapshots or appends too, or programs with
+/// no gates.
 pub fn run_behind_gates(seed: u64, trace: impl Into<Trace>) -> Report {
     let mut setup = Setup { workers_run_ahead: true, ..Setup::draw(seed) };
     match seed / 8 % 6 {
         0 => setup.ahead_percent = 40,
-        1 => setup.cut_percent = 40,
+        1 => setup.output_snapshot_percent = 40,
         2 => return run_with_appends_in(setup, trace.into()),
         _ => {}
     }
     run_against_any(setup, trace.into())
 }
 
-/// The same, and most workers send a cut with each batch of their outputs.
-pub fn run_with_cuts(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against_any(Setup { cut_percent: 70, ..Setup::draw(seed) }, trace.into())
+/// The same, and most workers send an output snapshot with each batch of their outputs.
+pub fn run_with_output_snapshots(seed: u64, trace: impl Into<Trace>) -> Report {
+    run_against_any(Setup { output_snapshot_percent: 70, ..Setup::draw(seed) }, trace.into())
 }
 
-/// The same, but half of the cuts are used only if a replay differs.
+/// The same, but half of the output snapshots are used only if a replay differs.
 pub fn run_with_reserves(seed: u64, trace: impl Into<Trace>) -> Report {
-    run_against_any(Setup { cut_percent: 70, reserve_percent: 50, ..Setup::draw(seed) }, trace.into())
+    run_against_any(Setup { output_snapshot_percent: 70, reserve_percent: 50, ..Setup::draw(seed) }, trace.into())
 }
 
 /// The same, and steps have their nodes append to files. A power cut is not to take any of the log.
@@ -84,7 +85,7 @@ pub fn run_with_appends(seed: u64, trace: impl Into<Trace>) -> Report {
 
 fn run_with_appends_in(setup: Setup, trace: Trace) -> Report {
     let seed = setup.seed;
-    let mut setup = Setup { append_percent: 70, cut_percent: seed as usize % 2 * 10, ..setup };
+    let mut setup = Setup { append_percent: 70, output_snapshot_percent: seed as usize % 2 * 10, ..setup };
     setup.cluster_config.durability = Durability::Disk;
     let nemeses = [Nemesis::draw, Nemesis::draw_dense, Nemesis::draw_blackouts];
     run_against(nemeses[seed as usize % nemeses.len()], setup, trace)
@@ -113,7 +114,7 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
     }
     workload.library.append_percent = setup.append_percent;
     workload.library.workers_run_ahead = setup.workers_run_ahead;
-    workload.library.cut_percent = setup.cut_percent;
+    workload.library.output_snapshot_percent = setup.output_snapshot_percent;
     workload.library.reserve_percent = setup.reserve_percent;
     let Workload { library, scripts } = workload;
     let mut simulation = Simulation::new(setup, library, trace);

@@ -25,7 +25,7 @@ pub struct Setup {
     /// Behind their output gates.
     pub workers_run_ahead: bool,
     /// As in the library.
-    pub cut_percent: usize,
+    pub output_snapshot_percent: usize,
     pub reserve_percent: usize,
     pub append_percent: usize,
     pub limits: Limits,
@@ -68,7 +68,7 @@ impl Setup {
             cpus_per_node: 2,
             ahead_percent: 0,
             workers_run_ahead: false,
-            cut_percent: 0,
+            output_snapshot_percent: 0,
             reserve_percent: 0,
             append_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,

@@ -71,7 +71,7 @@ impl Simulation {
         self.cx.logs.repaired
     }
 
-    pub fn restores_from_cuts(&self) -> usize {
+    pub fn restores_from_output_snapshots(&self) -> usize {
         self.cx.copies.restores
     }
 

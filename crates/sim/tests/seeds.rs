@@ -5,7 +5,7 @@ use std::thread;
 use upwell_protocol::Failure;
 use upwell_sim::{
     Detail, Report, run_ahead, run_behind_gates, run_broken_links, run_catastrophe, run_in_memory, run_outage,
-    run_panics, run_seed, run_seeds, run_sick, run_sparse_links, run_with_cuts,
+    run_panics, run_seed, run_seeds, run_sick, run_sparse_links, run_with_output_snapshots,
 };
 
 #[test]
@@ -108,16 +108,17 @@ fn after_a_power_cut_all_work_finishes_though_a_machine_never_returns_or_a_disk_
 }
 
 #[test]
-fn workers_that_go_on_from_cuts_keep_every_promise() {
-    let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_with_cuts);
+fn workers_that_go_on_from_output_snapshots_keep_every_promise() {
+    let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_with_output_snapshots);
     assert_eq!(failures, []);
-    let restores: usize =
-        (0..50).map(|seed| run_with_cuts(seed, Detail::Nothing).simulation.restores_from_cuts()).sum();
-    assert!(restores > 50, "only {restores} workers went on from a cut");
+    let restores: usize = (0..50)
+        .map(|seed| run_with_output_snapshots(seed, Detail::Nothing).simulation.restores_from_output_snapshots())
+        .sum();
+    assert!(restores > 50, "only {restores} workers went on from an output snapshot");
 }
 
 #[test]
-fn so_do_those_whose_cuts_are_kept_in_reserve() {
+fn so_do_those_whose_output_snapshots_are_kept_in_reserve() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     assert_eq!(run_seeds(0..300, threads, upwell_sim::run_with_reserves), []);
 }

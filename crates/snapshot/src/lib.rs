@@ -5,13 +5,14 @@
 //! [`restore`] replaces the calling process's memory with an image's, and there `capture` returns a second time. What
 //! cannot be brought back exactly is [`Declined`] by name, and an image that does not fit a machine is [`Refused`].
 //!
-//! A [`Cutter`] goes on from an image with a chain of small deltas, at the end of which a process is restored alike.
+//! A [`OutputSnapshotter`] goes on from an image with a chain of small deltas, at the end of which a process is
+//! restored alike.
 //!
 //! | Module | What it does |
 //! |---|---|
 //! | `pause` | The moment at which memory is copied, and to which a restored process comes back |
 //! | `capture` | The child that writes an image |
-//! | `cut` | Finds what has changed since the last cut |
+//! | `output_snapshot` | Finds what has changed since the last output snapshot |
 //! | `restore` | Builds the new address space beside the old, and switches to it |
 //! | `image` | The format: content-addressed pages, deltas, and what a machine needs |
 //! | `threads`, `process`, `posix_timers`, `descriptors` | What the kernel keeps outside memory, and how it is made again |
@@ -20,11 +21,11 @@
 
 mod arch;
 mod capture;
-mod cut;
 mod descriptors;
 mod error;
 mod image;
 mod maps;
+mod output_snapshot;
 mod pause;
 mod posix_timers;
 mod process;
@@ -35,12 +36,12 @@ mod threads;
 mod tree;
 
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
-pub use cut::arena::Allocator;
-pub use cut::watch::Tracking;
-pub use cut::{Cut, Cutter, Delta, Figures};
 pub use descriptors::{WatchedWrite, note_watched};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, LibraryCache, Requirements};
+pub use output_snapshot::arena::Allocator;
+pub use output_snapshot::watch::Tracking;
+pub use output_snapshot::{Delta, Figures, OutputSnapshot, OutputSnapshotter};
 pub use pause::{ON_RESTORE, incarnation, take_turn};
 pub use posix_timers::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};

@@ -9,7 +9,7 @@ use std::path::Path;
 use rustix::mm::ProtFlags;
 use upwell_proc::maps::{self, Line};
 
-use crate::cut::arena;
+use crate::output_snapshot::arena;
 
 const OWN_PAGES: [&[u8]; 4] = [b"Anonymous:", b"Swap:", b"Private_Hugetlb:", b"Shared_Hugetlb:"];
 

@@ -1,4 +1,4 @@
-//! The moment at which an image or a cut is taken, and to which a restored process comes back.
+//! The moment at which an image or an output snapshot is taken, and to which a restored process comes back.
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
@@ -12,7 +12,7 @@ use crate::posix_timers::OwnTimers;
 use crate::process::Settings;
 use crate::restore::Handover;
 use crate::threads::{Parked, Stopped, or_die, owners};
-use crate::{cut, sys, tree};
+use crate::{output_snapshot, sys, tree};
 
 const HARMLESS_JUMP_NS: i64 = 2_000_000_000;
 const LATE_RESTS_MS: [u64; 4] = [1, 4, 16, 64];
@@ -58,7 +58,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
         RESTORES.fetch_add(1, SeqCst);
         on_restore();
         ON_RESTORE.get().inspect(|hook| hook());
-        cut::watch::forget();
+        output_snapshot::watch::forget();
         jump_ns = sys::monotonic_ns() - paused_ns;
         // SAFETY: this is the restored process, with the memory that it had, and `restore` gave that address.
         unsafe {

@@ -24,7 +24,7 @@ pub struct Timer {
     signal: usize,
     value: usize,
     /// One of the `SIGEV` constants, and the thread that it may name.
-    manner: i32,
+    notify: i32,
     target: i32,
     /// Its period, and the time that is left.
     pub setting: [usize; 4],
@@ -40,8 +40,8 @@ impl Timer {
         })
     }
 
-    fn parse([_, id, _, signal, value, _, manner, kind, target, _, clock]: [&str; 11]) -> Option<Self> {
-        let manner = match (manner, kind) {
+    fn parse([_, id, _, signal, value, _, notify, kind, target, _, clock]: [&str; 11]) -> Option<Self> {
+        let notify = match (notify, kind) {
             ("none", _) => libc::SIGEV_NONE,
             (_, "tid") => libc::SIGEV_THREAD_ID,
             _ => libc::SIGEV_SIGNAL,
@@ -51,7 +51,7 @@ impl Timer {
             clock: clock.parse().ok().filter(|it: &isize| *it >= 0 || *it == OWN_CPU_CLOCK)? as usize,
             signal: signal.parse().ok()?,
             value: usize::from_str_radix(value, 16).ok()?,
-            manner,
+            notify,
             target: target.parse().ok()?,
             setting: [0; 4],
         })
@@ -64,7 +64,7 @@ impl Timer {
 
     /// Its `sigevent`. `new_id` is for that of a thread.
     pub fn event(&self, new_id: impl Fn(i32) -> i32) -> [usize; 8] {
-        [self.value, self.signal | (self.manner as usize) << u32::BITS, new_id(self.target) as usize, 0, 0, 0, 0, 0]
+        [self.value, self.signal | (self.notify as usize) << u32::BITS, new_id(self.target) as usize, 0, 0, 0, 0, 0]
     }
 }
 
@@ -99,9 +99,9 @@ impl OwnTimers {
     pub fn make_again(&self, new_id: impl Fn(i32) -> Option<i32>) -> io::Result<()> {
         for &timer in self.timers.iter().flatten() {
             let thread = new_id(timer.target);
-            let is_orphan = timer.manner == libc::SIGEV_THREAD_ID && thread.is_none();
-            let manner = if is_orphan { libc::SIGEV_NONE } else { timer.manner };
-            let (event, mut id) = (Timer { manner, ..timer }.event(|_| thread.unwrap_or(0)), 0_u32);
+            let is_orphan = timer.notify == libc::SIGEV_THREAD_ID && thread.is_none();
+            let notify = if is_orphan { libc::SIGEV_NONE } else { timer.notify };
+            let (event, mut id) = (Timer { notify, ..timer }.event(|_| thread.unwrap_or(0)), 0_u32);
             // SAFETY: the kernel reads the event and the setting, and writes only the ID.
             unsafe {
                 while syscall(libc::SYS_timer_create, [timer.clock, address(&event), address_mut(&mut id)])

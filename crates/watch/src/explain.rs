@@ -100,7 +100,7 @@ pub fn explain_any(line: &mut Line, text: &str) -> Result<Explanation, Error> {
 fn actor_named(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
     let sightings = line.ask_all(&Query { actors: u32::MAX, ..Query::default() })?;
     let name_of =
-        |work_item: &WorkItemReport| Some(words::actor_name(work_item.vitals.as_ref()?.name.as_ref()?).to_owned());
+        |work_item: &WorkItemReport| Some(words::actor_name(work_item.stats.as_ref()?.name.as_ref()?).to_owned());
     let work_items = sightings.iter().flat_map(|it| &it.seen.account.work_items);
     match work_items.filter(|work_item| name_of(work_item).as_deref() == Some(id_or_name)).collect::<Vec<_>>()[..] {
         [work_item] => Ok(work_item.id),

@@ -144,14 +144,14 @@ impl NodeRow {
 
 impl WorkRow {
     pub fn new(work_item: &WorkItemReport, node: NodeId, view: &View) -> Self {
-        let actor = work_item.vitals.as_ref().map(|vitals| ActorColumns {
-            name: vitals.name.as_deref().map(|key| words::actor_name(key).to_owned()),
-            restarts: vitals.restarts,
-            checkpoint_age_us: vitals.checkpoint_age_us,
-            replay_steps: vitals.replay_steps,
-            replay_us: vitals.replay_us,
-            kept_bytes: vitals.kept_bytes,
-            restores_from: vitals.restores_from,
+        let actor = work_item.stats.as_ref().map(|stats| ActorColumns {
+            name: stats.name.as_deref().map(|key| words::actor_name(key).to_owned()),
+            restarts: stats.restarts,
+            checkpoint_age_us: stats.checkpoint_age_us,
+            replay_steps: stats.replay_steps,
+            replay_us: stats.replay_us,
+            kept_bytes: stats.kept_bytes,
+            restores_from: stats.restores_from,
         });
         let (id, label, node, driver) =
             (work_item.id.to_string(), work_item.label.clone(), node.to_string(), work_item.driver.to_string());

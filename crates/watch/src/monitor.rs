@@ -218,7 +218,7 @@ impl Monitor {
             .flat_map(|(node, it)| it.latest.account.work_items.iter().map(move |work_item| (*node, work_item)));
         let (mut actors, mut tasks): (Vec<_>, Vec<_>) = work_items.partition(|(_, work_item)| work_item.id.is_actor());
         actors.sort_by_key(|(_, work_item)| {
-            (std::cmp::Reverse(work_item.vitals.as_ref().map(|it| it.restarts)), work_item.id)
+            (std::cmp::Reverse(work_item.stats.as_ref().map(|it| it.restarts)), work_item.id)
         });
         // Those that are waiting come first, and of each caller's the oldest.
         tasks.sort_by_key(|(_, work_item)| (matches!(work_item.state, State::Running { .. }), work_item.id));

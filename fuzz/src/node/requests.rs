@@ -101,7 +101,7 @@ pub fn plain_demand(cpus: u32) -> Demand {
     Demand { resources: Resources::cpus(cpus), max_retries: 1, ..Demand::default() }
 }
 
-/// Deterministic, and with no wishes, as the fast paths require.
+/// Deterministic, and with no constraints, as the fast paths require.
 fn make_plain(spec: &mut Spec, driver: CallerId, draws: &mut Draws) {
     (spec.deterministic, spec.extra_options, spec.driver) = (true, None, driver);
     let demand = plain_demand(draws.below(2) as u32);
@@ -118,7 +118,7 @@ fn values_of(op: &mut Op) -> impl Iterator<Item = &mut Value> {
     let (values, last) = match op {
         Op::Finish(finish) => (&mut finish.results[..], finish.checkpoint.as_mut()),
         Op::Put { value, .. } => (&mut [][..], Some(value)),
-        Op::Cut(cut) => (&mut [][..], Some(&mut cut.state)),
+        Op::OutputSnapshot(output_snapshot) => (&mut [][..], Some(&mut output_snapshot.state)),
         Op::Yield(yielded) => (&mut [][..], yielded.item.as_mut()),
         Op::Checkpoint { state, .. } => (&mut [][..], state.as_mut()),
         Op::EndCheckpoint(Some(capture)) => {

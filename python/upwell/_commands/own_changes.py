@@ -10,7 +10,7 @@ from typing import Any
 
 from upwell._core import environments
 from upwell._core.process import Program
-from upwell._core.recording import excused, replayed, site_of, unrecorded
+from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._native import Nondeterminism
 from upwell._worker.effects.processes import child_changes
 from upwell._worker.replay import made
@@ -39,13 +39,13 @@ class OwnChanges:
             sys.addaudithook(_audit)
             made.on_change, made.on_delegation = self._note, self.note_delegation
             os.register_at_fork(before=self.note_delegation)
-            if not Nondeterminism.has_net():
+            if not Nondeterminism.has_interception():
                 self.note_delegation()
 
     def _note(self, path: str, is_tree: bool) -> None:
         (self._trees if is_tree else self._paths).add(path)
 
-    @excused
+    @exempted
     def note_delegation(self) -> None:
         if self._versions is None:
             self._versions = {}

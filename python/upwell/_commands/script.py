@@ -25,7 +25,7 @@ from typing import IO, TYPE_CHECKING, Any, NamedTuple, NoReturn
 import upwell
 from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
-from upwell._core import heritage, measures, names, procfs
+from upwell._core import inherited_context, measures, names, procfs
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
@@ -107,7 +107,7 @@ class SubmittedScript:
         assert thread.run is not None
         family, entry, argv = getattr(argv, "family", ""), getattr(argv, "entry", None), list(argv)
         if family:
-            when_imported("multiprocessing.process", lambda module: heritage.name_family(module, family))
+            when_imported("multiprocessing.process", lambda module: inherited_context.name_family(module, family))
         script = process.script = Script(thread.run, path, source, argv, brief_lives)
         script.family, script.entry = family, entry
         attached().session.flush()  # So that the node has its will.
@@ -155,7 +155,7 @@ class Script:
         self.live_runs = 0
         """Of Tune or Train. No savepoint is taken while there are any."""
         self.coming_runs: set[int] = set()
-        """The cut ahead of one is kept in reserve while it lasts."""
+        """The output snapshot ahead of one is kept in reserve while it lasts."""
         self._older_groups: list[str] = []
         signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers()
@@ -165,7 +165,7 @@ class Script:
     def own_descriptors(self) -> list[int]:
         return self._output.own_descriptors()
 
-    def may_have_cuts(self) -> bool:
+    def may_have_output_snapshots(self) -> bool:
         return not self.live_runs and not self._ending.locked()
 
     def note_own_signal(self, number: int) -> None:
@@ -185,13 +185,13 @@ class Script:
             wait()
         if thread.run:
             measures.end_step(thread.run.id)
-        _finalize_ahead_of_last_cut(namespace)
+        _finalize_ahead_of_last_output_snapshot(namespace)
         if process.actor and process.actor.background:
             from upwell._worker.replay.spawning import leave_turns
 
             process.actor.background.end_call()
             leave_turns()
-        process.end_cuts()  # It can still have a last one.
+        process.end_output_snapshots()  # It can still have a last one.
         gc.unfreeze()
         self.end(status, is_orderly=True)
 
@@ -242,7 +242,7 @@ class Script:
         upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
         if ending.is_logged:
             return without_turns(ending.outcome)
-        self._session.flush()  # So does any cut.
+        self._session.flush()  # So does any output snapshot.
         try:
             result = without_turns(work_for_no_step)
         except Exception as error:
@@ -265,7 +265,7 @@ class Script:
             with self._counting:
                 self.live_runs -= 1
                 TaskContext.set_outside_history(self.live_runs > 0)
-            process.resume_cuts()
+            process.resume_output_snapshots()
 
     def note_unreplayable(self) -> None:
         """So that a later attempt need not run as far as this to find that out."""
@@ -294,7 +294,7 @@ class Script:
         with contextlib.suppress(OSError):
             os.setpgid(0, 0)
         thread.run = None  # So no savepoint is taken from here on.
-        process.end_cuts()
+        process.end_output_snapshots()
         self._output.end(status % 256, is_orderly, successor)
 
     def _stop(self) -> NoReturn:
@@ -503,11 +503,11 @@ def _release(namespace: dict[str, Any]) -> None:
         namespace.pop(name, None)
 
 
-def _finalize_ahead_of_last_cut(namespace: dict[str, Any]) -> None:
+def _finalize_ahead_of_last_output_snapshot(namespace: dict[str, Any]) -> None:
     """None can be taken once the interpreter is ending. But until then threads, streams and handlers may run."""
     from upwell._worker.replay import native_races
 
-    if process.has_cuts() and not native_races.have_threads_run():
+    if process.has_output_snapshots() and not native_races.have_threads_run():
         _release_data(namespace, kept=_names_in_use)
 
 

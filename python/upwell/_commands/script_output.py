@@ -19,7 +19,7 @@ from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
 from upwell._native import JobNotes, Nondeterminism, ObjectRef, Spooler
-from upwell._worker.run.output import needs_cut
+from upwell._worker.run.output import needs_output_snapshot
 from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
@@ -180,8 +180,9 @@ class _Stream:
         return os.pread(self.file, max(0, end - start), start)
 
 
-class _InCuts:
-    """The snapshot hook of an `Output` for a cut, which stops neither of its threads: they may wait for it."""
+class _InOutputSnapshots:
+    """The snapshot hook of an `Output` for an output snapshot, which stops neither of its threads: they may wait for
+    it."""
 
     def __init__(
         self, streams: Sequence[_Stream], spoolers: Callable[[], list[int]], start: Callable[[], None]
@@ -220,7 +221,7 @@ class Output:
         self._checkpoint = checkpoint
         self._streams = _Stream(1, run.driver), _Stream(2, run.driver)
         self._rests: list[bytes] = []
-        self.for_cuts = _InCuts(self._streams, lambda: self.spoolers_descriptors, self._start)
+        self.for_output_snapshots = _InOutputSnapshots(self._streams, lambda: self.spoolers_descriptors, self._start)
         self._thread = threading.Thread(name="upwell-relay")
         self._start()
         process.snapshot_hooks.append(self)
@@ -292,15 +293,15 @@ class Output:
             if stream.events % _REPEAT_EVERY == 0:
                 start = max(stream.kept_from, start - _STREAM_LIMIT_BYTES)
             text = f"{stream.descriptor - 1} {start} {stream.read(start, end).decode('latin-1')}"
-            # After the last one comes a result or an image, in the way of which a cut would be.
-            self._session.print(self._driver, "event", OUTPUT_TOPIC, text, not is_last and needs_cut())
+            # After the last one comes a result or an image, in the way of which an output snapshot would be.
+            self._session.print(self._driver, "event", OUTPUT_TOPIC, text, not is_last and needs_output_snapshot())
 
     def _send_notes(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.noted_bytes, stream.kept_from, size_bytes - _LAST_KEPT_BYTES if is_last else 0)
         end = size_bytes if is_last else min(size_bytes, start + _KEPT_LIMIT_BYTES)
         for offset in range(start, end, _NOTE_BYTES):
             data, place = stream.read(offset, min(end, offset + _NOTE_BYTES)), (self._step, stream.descriptor, offset)
-            JobNotes(self._session).wrote(self._driver, place, data, not is_last and needs_cut())
+            JobNotes(self._session).wrote(self._driver, place, data, not is_last and needs_output_snapshot())
             stream.noted_bytes = offset + len(data)
 
     def _send_lines(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:

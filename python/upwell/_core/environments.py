@@ -26,7 +26,7 @@ Archives = dict[tuple[str, bool], bytes]
 """By path, and whether that is a module."""
 
 uploaded: dict[tuple[Any, ...], Package] = {}
-"""By program, path and manner."""
+"""By program, path and kind."""
 _modules: dict[str, dict[str, int]] = {}
 """Of each archive of a driver or a script, by its digest: the checksum of each Python file, by its name there."""
 

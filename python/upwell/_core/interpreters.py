@@ -17,10 +17,10 @@ from upwell._core.code import Code
 from upwell._core.errors import exception_of, is_error, value_of
 from upwell._core.objects import put
 from upwell._core.process import Attachment, Engine, Environment, Interpreter, Package, Program, attached, process
-from upwell._core.recording import excused, replayed, site_of, unrecorded
+from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._core.serialization import dumps
 from upwell._core.submission import pack
-from upwell._native import Failure, Recipe, digest, scratch_folder
+from upwell._native import Failure, Template, digest, scratch_folder
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -133,14 +133,16 @@ def _lock(
         name = f"{asked}.{(_agree(attachment, driver, asked, drawn := os.urandom(8)) or drawn).hex()}"
         code, tenant = Code(lock_packages), environments.tenant_of(program)
         stored = code.ref(Attachment(session, program))
-        recipe = Recipe.task("lock_packages", stored, code.fingerprint(), {}, None, tenant, _RETRIES, None, False, 1)
-        return Package(name, session.submit(recipe, *pack("", (requirements, timeout_s, driver, name), {})))
+        template = Template.task(
+            "lock_packages", stored, code.fingerprint(), {}, None, tenant, _RETRIES, None, False, 1
+        )
+        return Package(name, session.submit(template, *pack("", (requirements, timeout_s, driver, name), {})))
 
     for stale in [key for key in list(_locks) if key[0] != program.job]:
         _locks.pop(stale, None)
     if (key := (program.job, asked)) not in _locks:
         # A replay that has another worker, with nothing cached, must not seem to submit more.
-        _locks[key] = excused(upcalls.apart)(submit) if process.is_worker else submit()
+        _locks[key] = exempted(upcalls.apart)(submit) if process.is_worker else submit()
     return _locks[key]
 
 
@@ -155,7 +157,7 @@ def lock_packages(*arguments: Any) -> Locked | str:
     return _make_lock(*arguments)
 
 
-@excused
+@exempted
 @unrecorded()
 def _make_lock(requirements: Requirements, timeout_s: float | None, driver: str, name: str) -> Locked | str:
     from upwell._installer import locks, shelf

@@ -19,8 +19,11 @@ Update = tuple[Series, str, float]
 class Tally:
     """Of one step, or of a driver."""
 
-    def __init__(self, session: Session, driver: str, step: bytes | None, needs_cut: Callable[[], bool] | None) -> None:
-        self._notes, self._driver, self._step, self._needs_cut = JobNotes(session), driver, step, needs_cut
+    def __init__(
+        self, session: Session, driver: str, step: bytes | None, needs_output_snapshot: Callable[[], bool] | None
+    ) -> None:
+        self._notes, self._driver, self._step = JobNotes(session), driver, step
+        self._needs_output_snapshot = needs_output_snapshot
         self._updates = 0
         self._sums: dict[Series, float] = {}
         self._unsent: dict[Series, tuple[str, float]] = {}
@@ -35,10 +38,12 @@ class Tally:
 
     def send(self) -> None:
         if self._unsent:
-            needs_cut = self._needs_cut() if self._needs_cut else None
+            needs_output_snapshot = self._needs_output_snapshot() if self._needs_output_snapshot else None
             unsent, self._unsent = self._unsent, {}
             changes = [(series, text, before, self._sums[series]) for series, (text, before) in unsent.items()]
-            self._notes.measured(self._driver, (self._step, self._updates) if self._step else None, changes, needs_cut)
+            self._notes.measured(
+                self._driver, (self._step, self._updates) if self._step else None, changes, needs_output_snapshot
+            )
 
 
 of_steps: dict[bytes, Tally] = {}

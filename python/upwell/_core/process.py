@@ -181,7 +181,7 @@ class SnapshotHook(Protocol):
 class Engine:
     """The classes that go with a session. The debugging mode has its own."""
 
-    Recipe = _native.Recipe
+    Template = _native.Template
     Caller = _native.Caller
     TaskContext = _native.TaskContext
 
@@ -220,13 +220,13 @@ class Process:
         """Code has asked for a task's ID, resources or worker, which a re-run would not share. A cache may hold the
         answer, so this lasts."""
         self.actor: ActorInstance | None = None
-        self.cuts_tried = 0
+        self.output_snapshots_tried = 0
         self.stopped_s = 0.0
-        """For how long cuts have kept its threads from running."""
-        self.begin_cuts: Callable[[], None] = lambda: None
-        self.resume_cuts: Callable[[], None] = lambda: None
-        self.end_cuts: Callable[[], None] = lambda: None
-        self.has_cuts: Callable[[], bool] = bool
+        """For how long output snapshots have kept its threads from running."""
+        self.begin_output_snapshots: Callable[[], None] = lambda: None
+        self.resume_output_snapshots: Callable[[], None] = lambda: None
+        self.end_output_snapshots: Callable[[], None] = lambda: None
+        self.has_output_snapshots: Callable[[], bool] = bool
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the logical
         thread."""

@@ -138,22 +138,23 @@ PAUSING = [it.__code__ for kind in (_Unrecorded, _UsersUnrecorded) for it in (ki
 """The code that pauses and resumes a thread's recording."""
 
 
-class Excuse:
-    """How much of what a thread does the net leaves unnoted. A stand-in for a module's function has `INPUTS`."""
+class Exemption:
+    """How much of what a thread does interception leaves unnoted. A stand-in for a module's function has `INPUTS`."""
 
     NONE, INPUTS, LOADING, ALL = range(4)
 
 
-def excused(function: Callable[P, T], excuse: int = Excuse.ALL) -> Callable[P, T]:
-    """For the engine's own work, and for a stand-in that records all that it does. The net notes none of its calls."""
-    return cast("Callable[P, T]", Nondeterminism.excused(function, excuse))
+def exempted(function: Callable[P, T], exemption: int = Exemption.ALL) -> Callable[P, T]:
+    """For the engine's own work, and for a stand-in that records all that it does. Interception notes none of its
+    calls."""
+    return cast("Callable[P, T]", Nondeterminism.exempted(function, exemption))
 
 
-def with_excused_methods(cls: type[T]) -> type[T]:
+def with_exempted_methods(cls: type[T]) -> type[T]:
     """Those that others call."""
     for name, method in list(vars(cls).items()):
         if isinstance(method, FunctionType) and (name == "__init__" or not name.startswith("_")):
-            setattr(cls, name, excused(method))
+            setattr(cls, name, exempted(method))
     return cls
 
 

@@ -15,7 +15,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from upwell._core import heritage, upcalls
+from upwell._core import inherited_context, upcalls
 from upwell._core.process import process
 from upwell._native import pickle_simple
 
@@ -37,7 +37,7 @@ def give_id(cls: type) -> None:
         return
     if cls in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS or _look_up(cls.__qualname__) is not cls:
         return
-    if family := heritage.family():
+    if family := inherited_context.family():
         its_id = f"{_script()}/{family if _holds_data(cls) else _in_tree(cls, family)}/{cls.__qualname__}"
         if its_id not in _taken_ids:
             _taken_ids.add(its_id)
@@ -49,7 +49,7 @@ def find(tracker_id: str | None) -> type | None:
     if not tracker_id or tracker_id.count("/") != 2 or tracker_id in _taken_ids:
         return None
     script, scope, name = tracker_id.split("/")
-    if script != _script() or not (family := heritage.family()) or (cls := _look_up(name)) is None:
+    if script != _script() or not (family := inherited_context.family()) or (cls := _look_up(name)) is None:
         return None
     return cls if scope in (family, _in_tree(cls, family)) else None
 
@@ -62,7 +62,7 @@ def _holds_data(cls: type) -> bool:
 
 def _in_tree(cls: type, family: str) -> str:
     members = [(it.name, pickle_simple(it.value)) for it in cls] if issubclass(cls, enum.Enum) else []
-    return f"{heritage.tree_of(family)}-{zlib.crc32(repr(members).encode()):x}"
+    return f"{inherited_context.tree_of(family)}-{zlib.crc32(repr(members).encode()):x}"
 
 
 def _script() -> str:

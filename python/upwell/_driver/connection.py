@@ -16,7 +16,7 @@ from upwell._core import (
     base,
     child_notes,
     environments,
-    heritage,
+    inherited_context,
     interpreters,
     marks,
     node_labels,
@@ -247,7 +247,7 @@ def init(
         jobs_nodes = marks.nodes_of_job(found) if found else None
         driver = _connect(found, size, namespace, log_to_driver is not False)
         try:
-            heritage.take_parents_refs(driver.attachment.session, driver["address"])
+            inherited_context.take_parents_refs(driver.attachment.session, driver["address"])
             if run_ahead:
                 driver._run_ahead()
             if local_mode:
@@ -265,14 +265,14 @@ def init(
         child_notes.note_session(is_parents_cluster=bool(found) and marks.is_jobs_cluster(session, jobs_nodes))
         if child_notes.is_workers_child() or child_notes.command:
             ActorMethod.before_next_call(child_notes.note_call)
-        heritage.pass_on(importlib.import_module("multiprocessing.process"))
+        inherited_context.pass_on(importlib.import_module("multiprocessing.process"))
         settings = {
             "namespace": namespace,
             "runtime_env": environments.with_full_paths(runtime_env),
             "on_divergence": on_divergence,
             "_archives": archives,
         }
-        heritage.last_init = settings | {"address": found or address} if address else {}
+        inherited_context.last_init = settings | {"address": found or address} if address else {}
         # At its first use, a Ctrl-C could land in the import and leave Python's own lock held.
         importlib.import_module("upwell._core.ref_futures")
         for hook in after_init:
@@ -287,17 +287,19 @@ def init_at_first_use() -> None:
     with _lock:
         if is_initialized():
             return
-        way_back = heritage.way_back()
+        way_back = inherited_context.way_back()
         init(**way_back.get("init", {}))
         if "packages" in way_back:
             session, program = attached()
-            process.attachment = Attachment(session, program.changed(environment=heritage.environment_in(way_back)))
+            process.attachment = Attachment(
+                session, program.changed(environment=inherited_context.environment_in(way_back))
+            )
             forget_cluster()
 
 
 def forget_cluster() -> None:
     """The next first use finds one as a new process would."""
-    heritage.last_init = {}
+    inherited_context.last_init = {}
 
 
 def _is_multiprocessing_child() -> bool:

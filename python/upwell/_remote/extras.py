@@ -13,16 +13,16 @@ import cloudpickle
 from upwell._remote.option_parsing import DEFAULT_RETRIES, Options
 
 if TYPE_CHECKING:
-    from upwell._native import Recipe
+    from upwell._native import Template
 
 DEFAULT_GROUP = ""
 EVERY_CALL = "every_call", "pickle_every_call"
 _DEFAULT_ASYNC_CONCURRENCY = 1000
-_CACHED_MANNERS = 256
+_CACHED_CALL_OPTIONS = 256
 _UNLIMITED = -1
 
 
-class Manner(NamedTuple):
+class CallOptions(NamedTuple):
     """How a worker is to run one task or call."""
 
     retry_on: bytes | None = None
@@ -38,12 +38,12 @@ class Manner(NamedTuple):
     """Only a task has it. An actor may run an earlier release, which takes no more fields than the others."""
 
     def encode(self) -> bytes:
-        return b"" if self == Manner() else pickle.dumps(self[: None if self.saves_every_output else -1])
+        return b"" if self == CallOptions() else pickle.dumps(self[: None if self.saves_every_output else -1])
 
     @staticmethod
-    @functools.lru_cache(_CACHED_MANNERS)
-    def decode(encoded: bytes | None) -> Manner:
-        return Manner(*pickle.loads(encoded)) if encoded else Manner()
+    @functools.lru_cache(_CACHED_CALL_OPTIONS)
+    def decode(encoded: bytes | None) -> CallOptions:
+        return CallOptions(*pickle.loads(encoded)) if encoded else CallOptions()
 
 
 class Concurrency(NamedTuple):
@@ -88,28 +88,28 @@ def keeps_gpu_worker(options: Options) -> bool:
     return bool(options.get("num_gpus")) and "max_calls" in options
 
 
-def for_task(recipe: Recipe, options: Options, generator: bool) -> Recipe:
-    manner = _manner(portable(options), generator, options.get("max_retries", DEFAULT_RETRIES))
-    manner = manner._replace(saves_every_output=options.get("checkpoint") == "every_output")
+def for_task(template: Template, options: Options, generator: bool) -> Template:
+    call_options = _call_options(portable(options), generator, options.get("max_retries", DEFAULT_RETRIES))
+    call_options = call_options._replace(saves_every_output=options.get("checkpoint") == "every_output")
     if keeps_gpu_worker(options):
-        manner = manner._replace(max_calls=manner.max_calls or _UNLIMITED)
-    return recipe.with_extra_options(manner=manner.encode(), is_paced=_is_paced(manner))
+        call_options = call_options._replace(max_calls=call_options.max_calls or _UNLIMITED)
+    return template.with_extra_options(call_options=call_options.encode(), is_paced=_is_paced(call_options))
 
 
-def for_call(recipe: Recipe, own: Options, actors: Options, generator: bool) -> Recipe:
+def for_call(template: Template, own: Options, actors: Options, generator: bool) -> Template:
     """`actors` has what the actor's options say about all of its calls."""
-    manner = _manner(own, generator, (actors | own).get("max_task_retries", 0))
-    if manner.group not in actors.get("groups", [DEFAULT_GROUP]):
-        raise ValueError(f"The actor has no concurrency group named {manner.group!r}.")
-    return recipe.with_extra_options(
-        manner=manner.encode(),
-        is_paced=_is_paced(manner),
+    call_options = _call_options(own, generator, (actors | own).get("max_task_retries", 0))
+    if call_options.group not in actors.get("groups", [DEFAULT_GROUP]):
+        raise ValueError(f"The actor has no concurrency group named {call_options.group!r}.")
+    return template.with_extra_options(
+        call_options=call_options.encode(),
+        is_paced=_is_paced(call_options),
         is_concurrent=actors.get("allow_out_of_order_execution", "groups" in actors),
         max_call_retries=own.get("max_task_retries"),
     )
 
 
-def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurrency | None) -> Recipe:
+def for_actor(template: Template, options: Options, cls: type, concurrency: Concurrency | None) -> Template:
     max_restarts, max_call_retries = options.get("max_restarts"), options.get("max_task_retries")
     if keeps_no_history(options):
         # The limits are then Ray's, defaults included.
@@ -122,11 +122,11 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
         max_restarts, max_call_retries = None, DEFAULT_RETRIES if max_call_retries is None else max_call_retries
         if max_call_retries == _UNLIMITED:
             max_call_retries = None
-    return recipe.with_extra_options(
+    return template.with_extra_options(
         is_concurrent=concurrency is not None,
         max_restarts=max_restarts,
         max_call_retries=max_call_retries,
-        says_farewell=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),
+        has_shutdown_hook=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),
         keeps_no_history=keeps_no_history(options),
         saves_every_call=options.get("checkpoint") in EVERY_CALL,
     )
@@ -165,13 +165,13 @@ def concurrency_of(options: Options, has_async_methods: bool) -> Concurrency | N
     return Concurrency(has_async_methods, limits)
 
 
-def _manner(options: Options, generator: bool, retries: int) -> Manner:
+def _call_options(options: Options, generator: bool, retries: int) -> CallOptions:
     retry_on = options.get("retry_exceptions")
     if retry_on is True:
         retry_on = pickle.dumps((Exception,))
     asked = options.get("num_returns", "streaming")
     backpressure = options.get("_generator_backpressure_num_objects", _UNLIMITED)
-    return Manner(
+    return CallOptions(
         retry_on=retry_on or None,
         retries=retries if retry_on else 0,
         yields=(asked if isinstance(asked, str) else "fixed") if generator else None,
@@ -181,5 +181,5 @@ def _manner(options: Options, generator: bool, retries: int) -> Manner:
     )
 
 
-def _is_paced(manner: Manner) -> bool | None:
-    return manner.backpressure is not None if manner.yields == "streaming" else None
+def _is_paced(call_options: CallOptions) -> bool | None:
+    return call_options.backpressure is not None if call_options.yields == "streaming" else None

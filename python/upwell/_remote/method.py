@@ -13,7 +13,7 @@ from upwell._core.process import attached, process, thread
 from upwell._core.sources import storing, writes
 from upwell._core.submission import Remote, pack, submit_many
 from upwell._core.weak import WeakRef, strong
-from upwell._native import ObjectRef, Recipe, pickle_simple
+from upwell._native import ObjectRef, Template, pickle_simple
 from upwell._remote import extras, option_parsing
 from upwell._remote.interface import Method
 from upwell.exceptions import PendingCallsLimitExceeded
@@ -39,9 +39,9 @@ class ActorMethod(Remote):
         self._deterministic = deterministic
 
     @functools.cached_property
-    def _recipe(self) -> Recipe | None:
-        """A recipe holds its actor, so none is kept for a handle that must not."""
-        return None if isinstance(self._actor, WeakRef) else self._make_recipe()
+    def _template(self) -> Template | None:
+        """A template holds its actor, so none is kept for a handle that must not."""
+        return None if isinstance(self._actor, WeakRef) else self._make_template()
 
     @classmethod
     def before_next_call(cls, hook: Callable[[bytes], bool]) -> None:
@@ -49,18 +49,18 @@ class ActorMethod(Remote):
 
         def call_hook(self: ActorMethod) -> Any:
             if hook(self._actor._id):
-                cls._recipe = _RECIPE  # type: ignore[method-assign]
-            return _RECIPE.__get__(self, cls)
+                cls._template = _TEMPLATE  # type: ignore[method-assign]
+            return _TEMPLATE.__get__(self, cls)
 
-        cls._recipe = property(call_hook)  # type: ignore[assignment]
+        cls._template = property(call_hook)  # type: ignore[assignment]
 
-    def _make_recipe(self) -> Recipe:
+    def _make_template(self) -> Template:
         _, options, is_generator = self._method
-        recipe = process.engine.Recipe.call(
+        template = process.engine.Template.call(
             self._name, strong(self._actor), self._deterministic, extras.returns_of(options, is_generator)
         )
         is_plain = not (options or is_generator or self._actor_options)
-        return recipe if is_plain else extras.for_call(recipe, options, self._actor_options, is_generator)
+        return template if is_plain else extras.for_call(template, options, self._actor_options, is_generator)
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
@@ -70,7 +70,7 @@ class ActorMethod(Remote):
         payload, needs = (simple, []) if simple else pack(self._name, args, kwargs)
         if writes.named:
             storing.note_writes_of_commands()
-        return (thread.attachment or attached()).session.submit(self._recipe or self._make_recipe(), payload, needs)
+        return (thread.attachment or attached()).session.submit(self._template or self._make_template(), payload, needs)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""
@@ -88,7 +88,7 @@ class ActorMethod(Remote):
         raise TypeError(f"Actor methods cannot be called directly. Instead of '{name}()', try '{name}.remote()'.")
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).copy().items() if name != "_recipe"}
+        return {name: value for name, value in vars(self).copy().items() if name != "_template"}
 
 
 class PendingCalls:
@@ -125,4 +125,4 @@ class LimitedMethod(ActorMethod):
         return self._pending.admit(self._name, functools.partial(super().remote, *args, **kwargs))
 
 
-_RECIPE = vars(ActorMethod)["_recipe"]
+_TEMPLATE = vars(ActorMethod)["_template"]

@@ -37,7 +37,7 @@ _OPTIONS = frozenset(
 )
 
 
-class Wishes(NamedTuple):
+class Constraints(NamedTuple):
     """As the extension reads them."""
 
     spread: bool
@@ -54,7 +54,7 @@ class Placed(NamedTuple):
     attachment: Attachment
     """What the job will find itself attached to, and so what its code is stored with."""
     resources: dict[str, float]
-    wishes: Wishes | None
+    constraints: Constraints | None
 
 
 def place_task(label: str, options: dict[str, Any], attachment: Attachment) -> Placed:
@@ -92,7 +92,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     environment = interpreters.extend(program.environment, options.get("runtime_env", {}), attachment)
     affinity = strategy if isinstance(strategy, NodeAffinitySchedulingStrategy) else None
     is_pinned = bool(affinity and not affinity.soft and not _follows_its_maker(affinity, attachment))
-    wishes = Wishes(
+    constraints = Constraints(
         spread=strategy == "SPREAD",
         # An ID as long as Ray's is of no node here, and nor are its first digits likely to be.
         node=_present(affinity.node_id)[:_NODE_ID_DIGITS] if affinity else None,
@@ -104,7 +104,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         priority=options.get("priority", 0),
     )
     program = program.changed(environment=environment, group=group, cores=cores, is_pinned=is_pinned)
-    return Placed(Attachment(attachment.session, program), resources, wishes)
+    return Placed(Attachment(attachment.session, program), resources, constraints)
 
 
 def _follows_its_maker(affinity: NodeAffinitySchedulingStrategy, attachment: Attachment) -> bool:

@@ -22,7 +22,7 @@ def main() -> None:
     worker = Worker(os.environ["UPWELL_SOCKET"], Surroundings())
     sys.stdout, sys.stderr = streams
     sys.breakpointhook = debugger.set_trace
-    if debugger.MANNER == "step":
+    if debugger.MODE == "step":
         debugger.stop_at_first_line()
     nondeterminism.begin()
     worker.serve()

@@ -163,14 +163,14 @@ def _record(updates: list[Update]) -> None:
 
     if output.is_repeated() or ((run := thread.run) and run.is_rerun):
         return
-    if run is None:  # With a cut, it counts only if the process that has made it does.
+    if run is None:  # With an output snapshot, it counts only if the process that has made it does.
         driver = process.actor.driver if process.actor else process.task and process.task[1]
-        alone = Tally(attachment.session, driver or "0" * 24, None, process.has_cuts)
+        alone = Tally(attachment.session, driver or "0" * 24, None, process.has_output_snapshots)
         alone.add(updates)
         return alone.send()
     if (tally := measures.of_steps.get(step := run.id)) is None:
         own = process.actor.driver if process.actor else run.driver
-        tally = Tally(attachment.session, own, step if output.counts_alike(run) else None, output.needs_cut)
+        tally = Tally(attachment.session, own, step if output.counts_alike(run) else None, output.needs_output_snapshot)
         measures.of_steps[step] = tally
     tally.add(updates)
     with unrecorded():

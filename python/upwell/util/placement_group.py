@@ -17,7 +17,7 @@ from upwell._core.process import Membership, attached, process, thread
 from upwell._core.ray_libraries import is_library_calling
 from upwell._core.recording import replayed, site_of
 from upwell._core.submission import pack
-from upwell._native import Failure, ObjectRef, Recipe, Recorder, adopt
+from upwell._native import Failure, ObjectRef, Recorder, Template, adopt
 from upwell.exceptions import RaySystemError
 from upwell.util._feasibility import Bundle, can_never_fit
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -147,9 +147,9 @@ def placement_group(
         name = names.for_library()
     listing = amounts, strategy, name or "", parts
     claimed = (names.key(names.GROUP, name), pickle.dumps(listing)) if name else None
-    recipe = Recipe.group(strategy, parts, claimed, lifetime == "detached")
+    template = Template.group(strategy, parts, claimed, lifetime == "detached")
     # The arguments serve only to tell this group from another on a replay.
-    ref, claim = attached().session.submit(recipe, *pack("placement_group", (listing,), {}))
+    ref, claim = attached().session.submit(template, *pack("placement_group", (listing,), {}))
     if claim is not None and not names.is_won(claim):
         raise RaySystemError(f"Failed to create placement group because name {name!r} already exists.")
     group = _handle(ref, listing)

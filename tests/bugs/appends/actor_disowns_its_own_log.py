@@ -1,7 +1,7 @@
 # Bug F979: fixed.
-"""An actor appends to a log on its machine's own disk, and runs commands. A cut found the line before it was counted,
-took it for another process's, and left the log out. So after the machine's death the commands were run again, and made
-other files. Right: those have what the replies said."""
+"""An actor appends to a log on its machine's own disk, and runs commands. An output snapshot found the line before it
+was counted, took it for another process's, and left the log out. So after the machine's death the commands were run
+again, and made other files. Right: those have what the replies said."""
 
 from tools.own_disks import *
 

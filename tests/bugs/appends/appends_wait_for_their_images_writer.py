@@ -1,6 +1,6 @@
 # Bug K930: fixed.
-"""New actors append to files from C while their first images are being written. The appends waited for a cut, that for
-the image, and its writer for the appends. No fault. Each should answer."""
+"""New actors append to files from C while their first images are being written. The appends waited for an output
+snapshot, that for the image, and its writer for the appends. No fault. Each should answer."""
 
 from harness import *
 from tools.checkpoints import *

@@ -1,6 +1,6 @@
 # Bug F2851: fixed.
-"""A worker is killed once its native append is saved as begun, in its input log or in a cut. Another writer has
-appended a line with the same ending, and the recovery takes that for its own. Right: both lines."""
+"""A worker is killed once its native append is saved as begun, in its input log or in an output snapshot. Another
+writer has appended a line with the same ending, and the recovery takes that for its own. Right: both lines."""
 
 import ctypes
 
@@ -9,9 +9,9 @@ from tools.pauses import *
 
 
 @ray.remote
-def append(path, takes_cuts):
+def append(path, takes_output_snapshots):
     library = ctypes.CDLL(None)
-    opened = os.open if takes_cuts else library.open
+    opened = os.open if takes_output_snapshots else library.open
     descriptor = opened(bytes(path), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
     library.write(descriptor, b"1\n", 2)
     time.sleep(1)
@@ -19,8 +19,8 @@ def append(path, takes_cuts):
     library.close(descriptor)
 
 
-def lines(node, takes_cuts):
-    done = append.remote(path := folder(f"logs{takes_cuts}") / "log", takes_cuts)
+def lines(node, takes_output_snapshots):
+    done = append.remote(path := folder(f"logs{takes_output_snapshots}") / "log", takes_output_snapshots)
     assert until(lambda: path.exists() and path.read_text())
     has_it = [it for it in node.children(recursive=True) if str(path) in [file.path for file in it.open_files()]]
     worker = min(has_it, key=lambda it: it.pid)

@@ -1,6 +1,6 @@
 # Bug C17: fixed.
-"""A large declared result is lost with its node while the other cores are busy for 20 s. `get(timeout=2)` waits for
-all of that time. It should give the value or raise GetTimeoutError within a few seconds."""
+"""A large deterministic result is lost with its node while the other cores are busy for 20 s. `get(timeout=2)` waits
+for all of that time. It should give the value or raise GetTimeoutError within a few seconds."""
 
 from tools.outcomes import *
 

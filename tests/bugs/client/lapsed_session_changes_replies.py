@@ -1,9 +1,9 @@
 # Bug R7: fixed.
 # It runs alone.
 # It takes a minute or so.
-"""A declared task takes tickets from a declared actor, and notes each reply. Their node is killed, and one step of
-the re-run is slow. Another caller is let in meanwhile, so the same call gets another reply. Each call's reply should
-be the same in both runs."""
+"""A deterministic task takes tickets from a deterministic actor, and notes each reply. Their node is killed, and one
+step of the re-run is slow. Another caller is let in meanwhile, so the same call gets another reply. Each call's reply
+should be the same in both runs."""
 
 from tools.tallies import *
 

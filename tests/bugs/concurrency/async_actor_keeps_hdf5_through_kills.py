@@ -1,6 +1,6 @@
 # Bug K864: fixed.
-"""An async actor keeps an HDF5 file open. What it wrote after one restore from a cut was taken for another process's at
-the next, so it died. It should have each row once."""
+"""An async actor keeps an HDF5 file open. What it wrote after one restore from an output snapshot was taken for another
+process's at the next, so it died. It should have each row once."""
 
 from harness import *
 

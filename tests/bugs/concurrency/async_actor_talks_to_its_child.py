@@ -1,6 +1,6 @@
 # Bug K13: fixed.
-"""An async actor asks its own child for numbers, by a pipe. No cut holds a child, and the answers are not recorded, so
-its replay is given others and the actor is dead for good. It should come back with what it was told."""
+"""An async actor asks its own child for numbers, by a pipe. No output snapshot holds a child, and the answers are not
+recorded, so its replay is given others and the actor is dead for good. It should come back with what it was told."""
 
 import asyncio
 

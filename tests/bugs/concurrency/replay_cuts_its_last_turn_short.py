@@ -56,7 +56,7 @@ def main():
     os.environ["UPWELL_TRACE_NOISE"] = str(trace)
     start()
     stream = produce.remote(switch := Switch.remote(), path)
-    assert until(lambda: any("Cuts end" in file.read_text() for file in trace.iterdir()), 60)
+    assert until(lambda: any("Output snapshots end" in file.read_text() for file in trace.iterdir()), 60)
     switch.turn_on.remote()
     count, pid = get(next(stream))
     if not CONTROL:

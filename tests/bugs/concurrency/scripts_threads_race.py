@@ -1,6 +1,6 @@
 # Bug R540: fixed.
-"""A submitted script sends the order in which a pool's threads finished, and its node dies. It had no cuts, so it went
-on with another order. It should end with the one that it sent, and print each line once."""
+"""A submitted script sends the order in which a pool's threads finished, and its node dies. It had no output snapshots,
+so it went on with another order. It should end with the one that it sent, and print each line once."""
 
 from tools.commands import *
 

@@ -4,7 +4,7 @@ afterwards. Its files should go back as far as it does."""
 
 from harness import *
 from tools.checkpoints import *
-from tools.locked_library import Table, is_locked, survives_a_cut
+from tools.locked_library import Table, is_locked, survives_an_output_snapshot
 
 
 def main():
@@ -12,7 +12,7 @@ def main():
     table = ray.remote(max_concurrency=2)(Table).remote(path := f"{DIR}/table")
     for _ in range(3):
         get(table.insert.remote())
-    young = survives_a_cut(table, path)
+    young = survives_an_output_snapshot(table, path)
     if not until(lambda: answer(table.insert.remote(0)) == (4, 4) and row_of("Table")["restores_from"] == "snapshot"):
         return differs(young, "an image")
     get(table.insert.remote())

@@ -1,6 +1,6 @@
 # Bug R540: fixed.
-"""A threaded actor changes 40 MB with each call, so its cuts are left out. Its replies rest on something that makes no
-noise, as a race in a library does, and it dies in its replay. It should go on with what it had shown."""
+"""A threaded actor changes 40 MB with each call, so its output snapshots are left out. Its replies rest on something
+that makes no noise, as a race in a library does, and it dies in its replay. It should go on with what it had shown."""
 
 from tools.tallies import *
 

@@ -75,7 +75,7 @@ def main():
                 counts[name].append(outcome(call))
 
     def are_checkpointed():
-        """One whose replies go with cuts has its first snapshot a little later."""
+        """One whose replies go with output snapshots has its first snapshot a little later."""
         add(1)
         return all(row["restores_from"] != "constructor" for row in actor_rows())
 

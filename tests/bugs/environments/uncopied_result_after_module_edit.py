@@ -1,5 +1,5 @@
 # Bug C1: fixed.
-"""A driver reads a large declared result and writes down its ID. The user edits the module that made it, for the
+"""A driver reads a large deterministic result and writes down its ID. The user edits the module that made it, for the
 next run. Then its node dies, and reading it again raises NondeterminismError. It should give the value that it gave
 before."""
 

@@ -1,5 +1,5 @@
 # Bug C1: fixed.
-"""A large declared result was made by a package with which every worker begins, as NumPy is. That is upgraded, and
+"""A large deterministic result was made by a package with which every worker begins, as NumPy is. That is upgraded, and
 the result's node dies. Reading it again raises NondeterminismError. It should give the value that it gave before."""
 
 from tools.outcomes import *

@@ -1,7 +1,7 @@
 # Bug C1: open.
 # Symptom: "got 0, expected 1"
-"""NumPy is upgraded on every machine, and the only one that has some large declared results dies. A task that needs
-them waits for a node with the old NumPy. It should run."""
+"""NumPy is upgraded on every machine, and the only one that has some large deterministic results dies. A task that
+needs them waits for a node with the old NumPy. It should run."""
 
 from tools import own_disks
 from tools.own_disks import *

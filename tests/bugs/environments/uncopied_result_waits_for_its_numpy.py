@@ -1,6 +1,7 @@
 # Bug C1: fixed.
-"""NumPy is upgraded on every machine, and the only one that has some large declared results dies. Reading them raised
-NondeterminismError for good. Right: the read waits, says for what, and has the old values once a node has that."""
+"""NumPy is upgraded on every machine, and the only one that has some large deterministic results dies. Reading them
+raised NondeterminismError for good. Right: the read waits, says for what, and has the old values once a node has
+that."""
 
 import contextlib
 import io

@@ -5,7 +5,7 @@ and from the middle of one."""
 
 from harness import *
 from tools.checkpoints import *
-from tools.locked_library import Table, is_locked, survives_a_cut
+from tools.locked_library import Table, is_locked, survives_an_output_snapshot
 
 
 def main():
@@ -14,7 +14,7 @@ def main():
     get([table.insert.remote() for _ in range(3)])
     lose("Table")
     after_rest = answer(table.insert.remote())
-    return differs([after_rest, survives_a_cut(table, path), is_locked(path)], [(4, 4), (5, 5), True])
+    return differs([after_rest, survives_an_output_snapshot(table, path), is_locked(path)], [(4, 4), (5, 5), True])
 
 
 run(main)

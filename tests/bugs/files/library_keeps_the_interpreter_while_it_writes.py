@@ -1,6 +1,6 @@
 # Bug F13: fixed.
-"""A library adds rows in a thread of its own, and keeps the interpreter while it waits for that. So no cut could be
-taken, and a task whose worker died added them again. Right: each is there once."""
+"""A library adds rows in a thread of its own, and keeps the interpreter while it waits for that. So no output snapshot
+could be taken, and a task whose worker died added them again. Right: each is there once."""
 
 import ctypes
 

@@ -1,6 +1,6 @@
 # Bug F975: fixed.
 """A library begins a file afresh, keeps it open, and counts its chunks by reading it back. Its actor dies just after it
-has added some. Restored from the last cut, it read the later count. Right: each chunk is counted once."""
+has added some. Restored from the last output snapshot, it read the later count. Right: each chunk is counted once."""
 
 import ctypes
 

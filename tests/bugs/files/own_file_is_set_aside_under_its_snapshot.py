@@ -1,6 +1,7 @@
 # Bug F942: fixed.
-"""A replay sets an actor's own file aside and begins it again, and is then given up for a cut. The driver does here
-what that replay did. The restore took the empty file for a later version. Right: the actor has what it wrote."""
+"""A replay sets an actor's own file aside and begins it again, and is then given up for an output snapshot. The driver
+does here what that replay did. The restore took the empty file for a later version. Right: the actor has what it
+wrote."""
 
 from harness import *
 from tools.pauses import *

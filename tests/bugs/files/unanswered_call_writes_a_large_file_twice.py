@@ -4,7 +4,7 @@ stays, and is made again. It should be there once."""
 
 from harness import *
 from tools.checkpoints import *
-from tools.locked_library import Table, survives_a_cut
+from tools.locked_library import Table, survives_an_output_snapshot
 
 LARGE_BYTES = 65 << 20
 
@@ -15,7 +15,7 @@ def main():
         file.truncate(LARGE_BYTES)
     table = ray.remote(Table).remote(path)
     get(table.insert.remote())
-    return differs(survives_a_cut(table, path), (LARGE_BYTES + 2, 2))
+    return differs(survives_an_output_snapshot(table, path), (LARGE_BYTES + 2, 2))
 
 
 run(main)

@@ -7,7 +7,7 @@ import fcntl
 
 from harness import *
 from tools.checkpoints import *
-from tools.locked_library import Table, add_row, survives_a_cut
+from tools.locked_library import Table, add_row, survives_an_output_snapshot
 from tools.stalling import await_kill, kill_stalled
 
 
@@ -39,7 +39,7 @@ def main():
         inserted = shared.insert.remote(stalls=True)
         until(lambda: os.path.lexists(f"{DIR}/shared.stalled"))
         kill_stalled(f"{DIR}/shared.stalled")
-        cut = survives_a_cut(brief, path)
+        cut = survives_an_output_snapshot(brief, path)
         ray.wait([inserted], timeout=2.5)
     found = [answer(inserted), cut]
     os.unlink(f"{path}.stalled")

@@ -21,7 +21,7 @@ class Sink:
 @ray.remote(max_calls=1)
 def feed(sink):
     for number in range(CALLS):
-        if number == 4:  # Its savepoint then needs more than its first cut, so other machines are asked.
+        if number == 4:  # Its savepoint then needs more than its first output snapshot, so other machines are asked.
             __import__("sqlite3")
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(abs, range(2)))

@@ -27,7 +27,7 @@ def main():
     seen = np.memmap(path := folder("maps") / "grid", np.uint8, "w+", shape=64 << 20)
     grid = Grid.remote(path)
     pid, first = get([grid.pid.remote(), grid.add.remote()])
-    time.sleep(0.5)  # A cut may follow a reply.
+    time.sleep(0.5)  # An output snapshot may follow a reply.
     second = grid.add.remote(stalls=True)
     until(lambda: seen[0] == 2)
     if not CONTROL:

@@ -1,7 +1,7 @@
 # Bug F4651: fixed.
 """A task that has read something under `unrecorded` enters native draws in a map, and its node dies. Its replay went
-ahead of its cut, drew again, and left out the stores of the past. So it returned draws that the map lacked. Right: the
-map has the draws that the task returns."""
+ahead of its output snapshot, drew again, and left out the stores of the past. So it returned draws that the map lacked.
+Right: the map has the draws that the task returns."""
 
 import ctypes
 import mmap

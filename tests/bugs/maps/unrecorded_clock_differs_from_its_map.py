@@ -1,7 +1,7 @@
 # Bug F4651: fixed.
 """A task enters what it has read under `unrecorded` in a map, while it has a connection open, and its worker dies. Its
-cuts were kept in reserve for the connection's sake. So it was replayed, and returned values that the map lacked.
-Right: the map has what the task returns."""
+output snapshots were kept in reserve for the connection's sake. So it was replayed, and returned values that the map
+lacked. Right: the map has what the task returns."""
 
 import mmap
 import socket

@@ -1,5 +1,5 @@
 # Bug C1: fixed.
-"""A large declared result is ready, and then actors take every core. The node with its only copy dies. Making it
+"""A large deterministic result is ready, and then actors take every core. The node with its only copy dies. Making it
 again needs a core that never comes, so `get` hangs. A result that was ready should stay readable."""
 
 from tools.outcomes import *

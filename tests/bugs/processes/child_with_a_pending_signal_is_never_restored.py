@@ -1,6 +1,6 @@
 # Bug K981: fixed.
-"""A task's child has a signal pending as a cut is taken, and the worker dies. Its restore waited for ever. Right: the
-child goes on, and still has that signal."""
+"""A task's child has a signal pending as an output snapshot is taken, and the worker dies. Its restore waited for ever.
+Right: the child goes on, and still has that signal."""
 
 from tools.kill_storm import *
 

@@ -1,7 +1,7 @@
 # Bug R2003: fixed.
 """With no fault, an actor's forked child dies of SIGTRAP (B3, B5). It runs the user's C library, whose worker thread
 blocks signals, as is usual, and times itself by `rdtsc`. R1406 has put a breakpoint there. The fork inherits it, but
-has no net to keep SIGTRAP unblocked. The control's thread blocks nothing."""
+has no interception to keep SIGTRAP unblocked. The control's thread blocks nothing."""
 
 from tools.shared_folder import *
 

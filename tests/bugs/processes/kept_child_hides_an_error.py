@@ -1,6 +1,6 @@
 # Bug L4: fixed.
-"""A declared task gets a list of children that are usually brief. One has failed, and another waits for ever for it.
-No fault. The `get` hangs, since the waiting child runs on its parent's thread. It should raise the error, as in the
+"""A deterministic task gets a list of children that are usually brief. One has failed, and another waits for ever for
+it. No fault. The `get` hangs, since the waiting child runs on its parent's thread. It should raise the error, as in the
 control, where nothing is declared."""
 
 from tools.answers import *

@@ -1,6 +1,6 @@
 # Bug R804: fixed.
-"""A plain actor's reply shows the order in which Dask's threads finished. It takes no cut, and dies in its replay.
-It should keep the orders that it gave."""
+"""A plain actor's reply shows the order in which Dask's threads finished. It takes no output snapshot, and dies in its
+replay. It should keep the orders that it gave."""
 
 import numpy as np
 from tools.tallies import *

@@ -1,6 +1,6 @@
 # Bug F980: fixed.
-"""`tar`, `cp` and `git clone` waited for two cuts for each file. Now they make many after one, and their worker keeps
-dying meanwhile. Right: the copies are whole, and no file that another process has taken comes again."""
+"""`tar`, `cp` and `git clone` waited for two output snapshots for each file. Now they make many after one, and their
+worker keeps dying meanwhile. Right: the copies are whole, and no file that another process has taken comes again."""
 
 from tools.kill_storm import *
 from tools.kill_storm import _kill_workers

@@ -1,5 +1,5 @@
 # Bug R540: fixed.
-"""A threaded actor keeps a child process, so it has no cuts. Its replies hold a token that differs in
+"""A threaded actor keeps a child process, so it has no output snapshots. Its replies hold a token that differs in
 its replay, and it is dead for good. It should go on with what it had shown."""
 
 import threading

@@ -1,6 +1,6 @@
 # Bug R540: fixed.
-"""A threaded actor keeps a child that no cut can hold, so it had none. Its replies hold a token that differs in
-its replay, and it is dead for good. It should go on with what it had shown."""
+"""A threaded actor keeps a child that no output snapshot can hold, so it had none. Its replies hold a token that
+differs in its replay, and it is dead for good. It should go on with what it had shown."""
 
 import threading
 

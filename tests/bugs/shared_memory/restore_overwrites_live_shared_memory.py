@@ -17,7 +17,8 @@ class Owner:
 
     def add(self, stalled=None):
         self.memory.buf[0] += 1
-        with ray.unrecorded(), contextlib.suppress(FileExistsError):  # A cut may come between any two calls.
+        # An output snapshot may come between any two calls.
+        with ray.unrecorded(), contextlib.suppress(FileExistsError):
             if stalled and not CONTROL:
                 os.symlink(os.readlink("/proc/self"), stalled)
                 time.sleep(60)

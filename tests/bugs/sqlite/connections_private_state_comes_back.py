@@ -1,6 +1,7 @@
 # Bug F1510: fixed.
 """Actors of their own class of SQLite connection keep rows in a temporary table, which a trigger fills, and in attached
-databases. One is replayed, and the other has drawn native keys and goes on from a cut. Right: each row once."""
+databases. One is replayed, and the other has drawn native keys and goes on from an output snapshot. Right: each row
+once."""
 
 import ctypes
 import sqlite3

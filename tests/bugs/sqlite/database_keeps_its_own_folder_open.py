@@ -1,7 +1,7 @@
 # Bug F801: fixed.
 """A library, as RocksDB does, keeps its folder open on its machine's own disk, with a lock and a log there. Other
-machines lacked the folder, so its actor had no snapshot. A task's cut was refused for its own writes to the log.
-Each should go on with what it had drawn."""
+machines lacked the folder, so its actor had no snapshot. A task's output snapshot was refused for its own writes to the
+log. Each should go on with what it had drawn."""
 
 import ctypes
 import threading

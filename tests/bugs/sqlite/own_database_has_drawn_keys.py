@@ -1,7 +1,7 @@
 # Bug F480: fixed.
 """Async actors keep SQLite files on their machine's own disk, with keys that native code has drawn, and lose that
-machine with transactions open. Their cuts were of no use with copies of the files, and their replays differed. Right:
-each has the keys that it had returned."""
+machine with transactions open. Their output snapshots were of no use with copies of the files, and their replays
+differed. Right: each has the keys that it had returned."""
 
 import ctypes
 import sqlite3

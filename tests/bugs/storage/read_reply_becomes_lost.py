@@ -1,7 +1,7 @@
 # Bug U4: fixed.
-"""A declared task steps a declared actor, and notes a reply with its ID. Their machine dies, and is back after 45 s.
-Meanwhile the driver has cancelled the task and killed the actor. The ID now raises ObjectLostError. It should give
-the reply that was read (P2)."""
+"""A deterministic task steps a deterministic actor, and notes a reply with its ID. Their machine dies, and is back
+after 45 s. Meanwhile the driver has cancelled the task and killed the actor. The ID now raises ObjectLostError. It
+should give the reply that was read (P2)."""
 
 from tools.hosts import *
 

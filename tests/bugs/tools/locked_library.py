@@ -28,7 +28,7 @@ class Table:
         return tuple(self.library.lseek(file, 0, os.SEEK_END) for file in (self.file, self.journal))
 
 
-def survives_a_cut(table, path):
+def survives_an_output_snapshot(table, path):
     """The answer to a call whose worker is killed after it has written."""
     from tools.checkpoints import answer, until
     from harness import CONTROL

@@ -18,7 +18,7 @@ class Pause:
         self.reached, self.over = f"{folder}/pause-reached", f"{folder}/pause-over"
 
     def __call__(self):
-        # One call both looks and marks, since a process may be restored from a cut between any two.
+        # One call both looks and marks, since a process may be restored from an output snapshot between any two.
         with upwell.unrecorded(), contextlib.suppress(FileExistsError):
             os.symlink(str(os.getpid()), self.reached)
             while not os.path.lexists(self.over):

@@ -55,7 +55,7 @@ pub enum Handed {
     /// Nothing has been recorded.
     Not,
     Answered(Appended),
-    /// The process has gone on from a cut meanwhile.
+    /// The process has gone on from an output snapshot meanwhile.
     Unanswered,
     Deferred,
 }
@@ -99,7 +99,7 @@ fn log_entry(
     if is_deferred && state.session.inputs.open(step.id).input_log.is_replaying(input_stream.id) {
         return None;
     }
-    state.session.cut_for_change(false, false);
+    state.session.snapshot_for_change(false, false);
     if state.session.inputs.open(step.id).input_log.fresh_bytes() > MAX_RIDING_BYTES {
         Recorder::send_input_log(state, step.id, Some(has_marker));
     }
@@ -126,7 +126,8 @@ impl Recorder<'_> {
             return Ok(Handed::Not);
         };
         let (exchange, context) = (&session.submitter.exchange, session.submitter.contexts.get());
-        // A change that needs a cut is made by its own process, which can tell that it has gone on from that.
+        // A change that needs an output snapshot is made by its own process, which can tell that it has gone on from
+        // that.
         let Some(mut state) = exchange.lock().ok().filter(|it| !it.session.is_gated()) else { return Ok(Handed::Not) };
         let has_marker = entry.as_ref().is_some_and(|it| it.has_marker);
         let (step, inputs, fallback) = match entry {
@@ -179,7 +180,7 @@ impl Recorder<'_> {
             inputs.input_log.appended_bytes
         });
         let has_changes_ahead = self.has_changes_ahead();
-        session.submitter.exchange.open()?.session.cut_for_change(true, has_changes_ahead);
+        session.submitter.exchange.open()?.session.snapshot_for_change(true, has_changes_ahead);
         crate::Gate(session).await_release(host).map(|()| unsent_bytes.unwrap_or(0))
     }
 
@@ -222,7 +223,7 @@ impl Recorder<'_> {
         AWAITED.load(SeqCst) < DEFERRED.load(SeqCst)
     }
 
-    /// Ahead of whatever could show that they are missing. It needs no cut, and so no other thread.
+    /// Ahead of whatever could show that they are missing. It needs no output snapshot, and so no other thread.
     pub fn await_appends(self) {
         Self::has_deferred_appends().then(|| self.await_node(Machine::await_appends));
     }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::input_log::Site;
 use super::pace::Pace;
-use super::stint;
+use super::span;
 use super::ticks::TickClock;
 
 /// So much is kept here at most, which the input log's own limit then sees.
@@ -45,10 +45,10 @@ struct Shared {
     estimates: AtomicU64,
 }
 
-/// What only the reading thread knows of its burst. That holds only for the stint and the site for which it was opened.
+/// What only the reading thread knows of its burst. That holds only for the span and the site for which it was opened.
 struct Reader {
     burst: Burst,
-    stint: u64,
+    span: u64,
     site: Site,
     place: u64,
     pace: Pace,
@@ -60,8 +60,8 @@ struct Reader {
 impl Burst {
     /// For the calling thread.
     pub fn open(site: Site, pace: Pace) -> Self {
-        let (burst, stint, clock) = (Burst::default(), stint::current(), TickClock::default());
-        READER.set(Some(Reader { burst: burst.clone(), stint, site, place: 0, pace, last_ns: 0, clock }));
+        let (burst, span, clock) = (Burst::default(), span::current(), TickClock::default());
+        READER.set(Some(Reader { burst: burst.clone(), span, site, place: 0, pace, last_ns: 0, clock }));
         burst
     }
 
@@ -98,7 +98,7 @@ impl Burst {
 impl Reader {
     #[inline]
     fn is_at(&self, site: Site) -> bool {
-        (self.stint, self.site) == (stint::current(), site)
+        (self.span, self.site) == (span::current(), site)
     }
 
     fn add(&mut self, NativeReading { now_ns, is_in_a_row, place, ticks, .. }: NativeReading) -> Option<i64> {

@@ -1,4 +1,4 @@
-//! Records what undeclared steps read from clocks, entropy and the outside world, and gives it back in a replay.
+//! Records what nondeterministic steps read from clocks, entropy and the outside world, and gives it back in a replay.
 //!
 //! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
 //! into the log just ahead of that. So a task that only computes its result logs none.
@@ -9,7 +9,7 @@ mod contents;
 mod input_log;
 mod pace;
 mod recorder;
-pub mod stint;
+pub mod span;
 pub mod tally;
 mod ticks;
 mod timeline;
@@ -176,7 +176,7 @@ impl RecordedInputs for Inputs {
             && let Some(outputs) = inputs.outputs.as_mut().filter(|_| input_stream() == InputStream::MAIN)
         {
             *outputs += 1;
-            (inputs.is_rerun || !inputs.seeded_at.is_empty()).then(stint::end);
+            (inputs.is_rerun || !inputs.seeded_at.is_empty()).then(span::end);
         }
         let mut pieces = Vec::new();
         for step in self
@@ -194,7 +194,7 @@ impl RecordedInputs for Inputs {
         self.steps.get_mut(&step).map(|inputs| inputs.contents.take_unsent()).unwrap_or_default()
     }
 
-    fn go_on_from_cut(&mut self, begun: &[TaskId]) {
+    fn go_on_from_output_snapshot(&mut self, begun: &[TaskId]) {
         // The node will say again what it had said of the others.
         self.steps.retain(|step, _| begun.contains(step));
         self.changed.retain(|step| begun.contains(step));

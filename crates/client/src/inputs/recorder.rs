@@ -17,7 +17,7 @@ use super::burst::{Burst, NativeReading};
 use super::input_log::{InputLog, Key, Site};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
-use super::{StepInputs, stint};
+use super::{StepInputs, span};
 use crate::threads::exchange::Locked;
 use crate::{Error, Host, Outgoing, Session};
 
@@ -100,7 +100,7 @@ impl OwnInputLog {
 
     /// Has the calling thread read and write this input log, whatever step it acts for. Returns the one that it had.
     pub fn mount(input_log: Option<OwnInputLog>) -> Option<OwnInputLog> {
-        stint::end();
+        span::end();
         OWN_INPUT_LOG.replace(input_log)
     }
 
@@ -259,7 +259,7 @@ impl<'a> Recorder<'a> {
 
     /// Returns whether the thread's recording was paused before.
     pub fn set_paused(is_paused: bool) -> bool {
-        stint::end();
+        span::end();
         IS_PAUSED.replace(is_paused)
     }
 
@@ -282,8 +282,8 @@ impl<'a> Recorder<'a> {
             .is_some_and(|state| state.session.work().reader(self.context()).is_some_and(|(step, _)| step.finished))
     }
 
-    /// Whether requests are held back until a cut has been taken.
-    pub fn awaits_cut(self) -> bool {
+    /// Whether requests are held back until an output snapshot has been taken.
+    pub fn awaits_output_snapshot(self) -> bool {
         self.state().is_some_and(|state| !state.session.is_met(upwell_session::Want::Release))
     }
 
@@ -456,20 +456,26 @@ impl<'a> Recorder<'a> {
     /// Saves what the thread has read so far, since it is about to change the world by it, or has just done so.
     /// Unless it `waits`, that is only sent to the node.
     pub fn save(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        self.state().iter_mut().for_each(|state| state.session.reserve_next_cut());
-        self.save_with_cut(host, waits, has_marker, false)
+        self.state().iter_mut().for_each(|state| state.session.reserve_next_output_snapshot());
+        self.save_with_output_snapshot(host, waits, has_marker, false)
     }
 
-    /// The same, but a cut that goes with it is kept in reserve only if whoever takes that finds a reason.
-    pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool, follows_up: bool) -> Result<(), Error> {
+    /// The same, but an output snapshot that goes with it is kept in reserve only if whoever takes that finds a reason.
+    pub fn save_with_output_snapshot(
+        self,
+        host: &impl Host,
+        waits: bool,
+        has_marker: bool,
+        follows_up: bool,
+    ) -> Result<(), Error> {
         let Some(session) = self.session() else { return Ok(()) };
         let has_changes_ahead = self.has_changes_ahead();
-        session.submitter.exchange.open()?.session.cut_for_change(follows_up || !waits, has_changes_ahead);
+        session.submitter.exchange.open()?.session.snapshot_for_change(follows_up || !waits, has_changes_ahead);
         self.save_input_log(host, waits, has_marker)?;
         crate::Gate(session).await_release(host)
     }
 
-    /// The same for a change whose cut is another's to see to.
+    /// The same for a change whose output snapshot is another's to see to.
     pub fn save_input_log(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
         let Some(Session { submitter, .. }) = self.session() else { return Ok(()) };
         let mut state = submitter.exchange.open()?;

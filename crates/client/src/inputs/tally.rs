@@ -1,6 +1,6 @@
 //! Counts what a thread has read or asked, so that its host can tell whether a computation may rest on any of that.
 
-use super::stint::OF_THREAD;
+use super::span::OF_THREAD;
 
 pub fn get() -> u64 {
     OF_THREAD.with(|it| it.tally.get())

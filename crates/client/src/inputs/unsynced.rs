@@ -24,7 +24,7 @@ pub fn has_any() -> bool {
     HAS_ANY.load(SeqCst)
 }
 
-/// Call it with the session's lock, which keeps it from forks and cuts.
+/// Call it with the session's lock, which keeps it from forks and output snapshots.
 pub fn sync() {
     if has_any() {
         let mut descriptors = DESCRIPTORS.lock();

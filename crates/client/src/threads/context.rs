@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use upwell_protocol::ObjectId;
 use upwell_session::Context;
 
-use crate::inputs::stint;
+use crate::inputs::span;
 
 thread_local! {
     static CURRENT: Cell<(u64, Context)> = Cell::default();
@@ -35,7 +35,7 @@ impl Contexts {
 
     pub fn set(&self, context: Context) {
         CURRENT.set((self.0, context));
-        stint::end();
+        span::end();
     }
 
     pub fn change<T>(&self, change: impl FnOnce(&mut Context) -> T) -> T {

@@ -169,7 +169,7 @@ fn lead(state: &mut Locked, want: Want, timeout: Option<Duration>) -> bool {
     let interest = state.connection.as_ref().and_then(|connection| connection.interest(true));
     let is_reply = matches!(want, Want::Heard(want) if want != session::Want::Arrival);
     let asked_at = (is_reply || want == Want::Order).then(Instant::now);
-    let awake_until = state.pool.vigil.until().or_else(|| state.spinner.until(asked_at?));
+    let awake_until = state.pool.spin_wait.until().or_else(|| state.spinner.until(asked_at?));
     let woken = state.unlocked(|| bell.doze(interest, awake_until, timeout));
     if let Some(asked_at) = asked_at {
         state.spinner.handle_wait(asked_at.elapsed());

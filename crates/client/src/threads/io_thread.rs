@@ -13,7 +13,7 @@ use super::exchange::Exchange;
 use crate::Ending;
 use crate::state::{IO_THREAD_TICK, State};
 use crate::transport::discovery::{Discovery, STATUS_TIMEOUT};
-use crate::worker::nudge::{ATTENTION_TICK, Attention};
+use crate::worker::cancel_signal::{ATTENTION_TICK, Attention};
 
 /// After this much silence, other nodes are asked whether the shard has moved. Only their word ends a connection.
 const SUSPICION_DELAY: Duration = Duration::from_millis(500);
@@ -78,10 +78,10 @@ impl IoThread {
                 continue;
             }
 
-            // What it was nudged for may be among what is withheld.
-            let is_nudged = state.session.role == Role::Worker
+            // What it was signalled for may be among what is withheld.
+            let is_signalled = state.session.role == Role::Worker
                 && (self.attention.is_called_for() || state.session.is_withholding());
-            let may_read = (state.session.role != Role::Worker || is_nudged) && !state.waiters.has_leader();
+            let may_read = (state.session.role != Role::Worker || is_signalled) && !state.waiters.has_leader();
             if may_read {
                 state.read();
             }
@@ -102,7 +102,7 @@ impl IoThread {
             let State { session, pool, .. } = &mut *state;
             let look_in = pool.long_steps.poll(now, session.work()).into_iter().chain(pool.affinity.poll());
             let timeout =
-                timeout.into_iter().chain(due_in).chain(look_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
+                timeout.into_iter().chain(due_in).chain(look_in).chain(is_signalled.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);
             let reminder = state.pool.long_steps.due.take();
             drop(state);

@@ -12,7 +12,7 @@ use super::connection::Connection;
 use super::discovery::{Discovery, READY_TIMEOUT, STATUS_TIMEOUT};
 use crate::threads::alarm::Alarm;
 use crate::threads::io_thread::Roaming;
-use crate::worker::nudge;
+use crate::worker::cancel_signal;
 use crate::{Error, Host, local_status};
 
 /// How often to ask after a node that has only just been started.
@@ -47,7 +47,7 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
 
 pub fn worker(socket: &str, variables: Variables) -> Result<Dialled, Error> {
     let alarm = Arc::new(Alarm::new()?);
-    nudge::listen();
+    cancel_signal::listen();
     let connection = Connection::local(socket, &Hello::Worker(variables), Some(WORKER_TIMEOUT), &alarm)?;
     Ok(Dialled { role: Role::Worker, connection, roaming: None, alarm })
 }

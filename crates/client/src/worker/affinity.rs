@@ -1,8 +1,9 @@
 //! Pins a worker's main thread: an actor's to the core that its node has given it, and a caller's to the core of the
 //! actor that it steps.
 //!
-//! The program is not to notice. So the net calls [`unpin`] ahead of each system call that would show the pin or pass
-//! it on, and a process with no net is never pinned. Nor does a pin outlast the pattern of calls that it was made for.
+//! The program is not to notice. So interception calls [`unpin`] ahead of each system call that would show the pin or
+//! pass it on, and a process with no interception is never pinned. Nor does a pin outlast the pattern of calls that it
+//! was made for.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -22,7 +23,7 @@ const MIN_STREAK: u32 = 2;
 /// The rest of a pin's word counts the pins, so that nobody ends a later one by mistake.
 const CORE_BITS: u32 = 16;
 
-/// Says whether the net catches the calling thread's calls.
+/// Says whether interception catches the calling thread's calls.
 pub static IS_HIDDEN: OnceLock<fn() -> bool> = OnceLock::new();
 /// 0 unless the thread may be pinned.
 static PIN: AtomicU64 = AtomicU64::new(0);

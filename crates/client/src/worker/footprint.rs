@@ -2,7 +2,7 @@
 //!
 //! Others may be relying on a thread, a child process, a socket or a lock of the task's. So it must have none.
 //! Nor may it have written anything that a replay would write again, or have read anything that a replay might find
-//! changed. Only the net could show that, so a worker that has none is never ended.
+//! changed. Only interception could show that, so a worker that has none is never ended.
 
 use std::collections::BTreeSet;
 use std::fs;

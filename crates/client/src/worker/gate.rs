@@ -1,7 +1,8 @@
-//! A worker's side of cuts. One thread waits until an output needs one, stops the process, and sends what it finds.
+//! A worker's side of output snapshots. One thread waits until an output needs one, stops the process, and sends what
+//! it finds.
 //!
-//! Unlike an image at rest, a cut finds the other threads anywhere, even asleep on this session. So the session's lock
-//! is held across it, and a restored process changes its connection in place before any other thread can have that
+//! Unlike an image at rest, a snapshot finds the other threads anywhere, even asleep on this session. So the session's
+//! lock is held across it, and a restored process changes its connection in place before any other thread can have that
 //! lock.
 
 use std::os::fd::OwnedFd;
@@ -17,11 +18,12 @@ use crate::threads::exchange::Locked;
 use crate::threads::waiters::Want;
 use crate::{Error, Host, Outgoing, Recorder, Session};
 
-/// A chain that is behind waits this long for an output, which would need another cut anyway.
+/// A chain that is behind waits this long for an output, which would need another output snapshot anyway.
 const LAPSE_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_COVERS: usize = 3;
 const REST_TICK: Duration = Duration::from_micros(500);
-/// How long a cut waits for a moment at which no thread is in the middle of writing a blob, and how often it looks.
+/// How long an output snapshot waits for a moment at which no thread is in the middle of writing a blob, and how often
+/// it looks.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(3);
 const STAGING_TICK: Duration = Duration::from_micros(200);
 
@@ -37,7 +39,7 @@ pub struct Frozen<'a> {
     sealed: Sealed,
 }
 
-/// A cut that the gate is waiting for.
+/// An output snapshot that the gate is waiting for.
 pub struct Sealed {
     pub seal: Seal,
     pub holdings: Holdings,
@@ -60,7 +62,7 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().map(|mut state| state.session.open_gate_past_reserve())
     }
 
-    /// For a process that is ending, and whose interpreter may never finish a cut that is under way.
+    /// For a process that is ending, and whose interpreter may never finish an output snapshot that is under way.
     pub fn abandon(self) -> Result<(), Error> {
         self.0.submitter.exchange.open().map(|mut state| state.session.abandon_gate())
     }
@@ -71,28 +73,29 @@ impl<'a> Gate<'a> {
         if is_settled { Ok(()) } else { self.settle(host, false) }
     }
 
-    pub fn wish_for_cut(self) -> Result<(), Error> {
-        self.0.submitter.exchange.open().map(|mut state| state.session.wish_for_cut())
+    pub fn want_output_snapshot(self) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.want_output_snapshot())
     }
 
     pub fn changes(self) -> Result<u64, Error> {
         Ok(self.0.submitter.exchange.open()?.session.changes())
     }
 
-    /// Returns once a cut is wanted, and whether that may be a delta. Steps that are running are first given the
-    /// `rest`, in which they get on, and more outputs gather. One that no output waits for is put off by `delay`.
+    /// Returns once an output snapshot is wanted, and whether that may be a delta. Steps that are running are first
+    /// given the `rest`, in which they get on, and more outputs gather. One that no output waits for is put off by
+    /// `delay`.
     pub fn await_need(self, host: &impl Host, rest: Duration, delay: Duration) -> Result<bool, Error> {
         let (exchange, rested_at) = (&self.0.submitter.exchange, Instant::now() + rest);
         loop {
-            drop(exchange.wait(host, Want::Heard(session::Want::CutOrLapse), None)?);
+            drop(exchange.wait(host, Want::Heard(session::Want::OutputSnapshotOrLapse), None)?);
             let until = Some(Instant::now() + LAPSE_TIMEOUT + delay);
-            let mut state = exchange.wait(host, Want::Heard(session::Want::Cut), until)?;
-            state.session.ask_for_cut();
-            if !state.session.is_met(session::Want::Cut) {
+            let mut state = exchange.wait(host, Want::Heard(session::Want::OutputSnapshot), until)?;
+            state.session.ask_for_output_snapshot();
+            if !state.session.is_met(session::Want::OutputSnapshot) {
                 continue;
             }
             let left = rested_at.saturating_duration_since(Instant::now());
-            if left.is_zero() || state.session.work().is_at_rest() || state.session.is_cut_urgent() {
+            if left.is_zero() || state.session.work().is_at_rest() || state.session.is_output_snapshot_urgent() {
                 return Ok(state.session.has_chain());
             }
             drop(state);
@@ -105,29 +108,30 @@ impl<'a> Gate<'a> {
         let exchange = &self.0.submitter.exchange;
         let mut state = exchange.open()?;
         if is_thorough {
-            state.session.ask_for_cut();
+            state.session.ask_for_output_snapshot();
         }
         drop(state);
         exchange.wait(host, Want::Heard(session::Want::Release), None).map(drop)
     }
 
-    /// Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
+    /// Has an output snapshot taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
     pub fn cover(self, host: &impl Host, waits: bool) -> Result<(), Error> {
         if waits {
-            self.0.submitter.exchange.open()?.session.hurry_cut();
+            self.0.submitter.exchange.open()?.session.hurry_output_snapshot();
             return self.0.flush(host);
         }
-        self.0.submitter.exchange.open()?.session.demand_cut();
+        self.0.submitter.exchange.open()?.session.demand_output_snapshot();
         self.0.submitter.exchange.open()?.speak().ask_for_save();
         Ok(())
     }
 
-    /// Ahead of a change to the outside that no history has. Returns whether a cut of this moment has been saved.
+    /// Ahead of a change to the outside that no history has. Returns whether an output snapshot of this moment has been
+    /// saved.
     pub fn cover_change(self, host: &impl Host) -> Result<bool, Error> {
         let exchange = &self.0.submitter.exchange;
-        // An image, or another thread's logged change, may let the request through with no cut.
+        // An image, or another thread's logged change, may let the request through with no output snapshot.
         for _ in 0..MAX_COVERS {
-            if !exchange.open()?.session.hurry_cut() {
+            if !exchange.open()?.session.hurry_output_snapshot() {
                 break;
             }
             self.0.flush(host)?;
@@ -143,9 +147,9 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().map(|mut state| state.session.pass_inexact(reason, is_change))
     }
 
-    /// As [`session::Session::forgo_cut`].
-    pub fn forgo_cut(self, reason: &str, is_change: bool) -> Result<bool, Error> {
-        self.0.submitter.exchange.open().map(|mut state| state.session.forgo_cut(reason, is_change))
+    /// As [`session::Session::forgo_output_snapshot`].
+    pub fn forgo_output_snapshot(self, reason: &str, is_change: bool) -> Result<bool, Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.forgo_output_snapshot(reason, is_change))
     }
 
     pub fn report_obstacle(self, reason: &str, is_change: bool) -> Result<(), Error> {
@@ -163,7 +167,7 @@ impl<'a> Gate<'a> {
         }
     }
 
-    /// Whether the work item's outputs wait for cuts.
+    /// Whether the work item's outputs wait for output snapshots.
     pub fn is_armed(self) -> bool {
         self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_gated())
     }
@@ -180,13 +184,14 @@ impl<'a> Gate<'a> {
 
     pub fn is_awaited(self) -> Result<bool, Error> {
         let state = self.0.submitter.exchange.open()?;
-        // A cut that has been tried in vain is no longer urgent, though the thread that asked for it still waits.
+        // An output snapshot that has been tried in vain is no longer urgent, though the thread that asked for it still
+        // waits.
         let has_waiter = state.waiters.iter().any(|it| matches!(it.want, Want::Heard(session::Want::Release)));
-        Ok(has_waiter || state.session.is_cut_awaited())
+        Ok(has_waiter || state.session.is_output_snapshot_awaited())
     }
 
-    pub fn may_cut(self) -> Result<bool, Error> {
-        Ok(self.0.submitter.exchange.open()?.session.may_cut())
+    pub fn may_take_output_snapshot(self) -> Result<bool, Error> {
+        Ok(self.0.submitter.exchange.open()?.session.may_take_output_snapshot())
     }
 
     /// If its next output is expected to be one that the log has already, lets that out and returns true.
@@ -194,7 +199,10 @@ impl<'a> Gate<'a> {
         loop {
             let mut state = self.0.submitter.exchange.open()?;
             let session = &mut state.session;
-            if session.may_cut() && !session.inputs.is_any_behind() && !session.work().is_background_behind() {
+            if session.may_take_output_snapshot()
+                && !session.inputs.is_any_behind()
+                && !session.work().is_background_behind()
+            {
                 // A base would replace the reserve, which the replay needs if it comes to other changes than those logged.
                 return Ok(!session.has_chain() && session.inputs.has_any_changes_ahead() && session.pass_if_idle());
             }
@@ -215,10 +223,10 @@ impl<'a> Gate<'a> {
         Ok(())
     }
 
-    /// `None` if there can be no cut just now, or if there have been other [`Gate::changes`] than these.
+    /// `None` if there can be no output snapshot just now, or if there have been other [`Gate::changes`] than these.
     pub fn freeze(self, changes: u64) -> Result<Option<Frozen<'a>>, Error> {
         let (lease, mut state) = (&self.0.lease, self.0.submitter.exchange.open()?);
-        if state.is_staging() || !state.session.may_cut() || state.session.changes() != changes {
+        if state.is_staging() || !state.session.may_take_output_snapshot() || state.session.changes() != changes {
             return Ok(None);
         }
         state.queue_chores();
@@ -239,7 +247,7 @@ impl<'a> Gate<'a> {
             Err(error) => return self.give_up(sealed).and(Err(error)),
         };
         let (copy, mut state) = (value.body.clone(), submitter.exchange.open()?);
-        state.session.send_cut(sealed.seal, value, is_base, blobs);
+        state.session.send_output_snapshot(sealed.seal, value, is_base, blobs);
         state.carry_out();
         // Or else this delta would be among the changes in the next, and that in the one after.
         state.connection.iter_mut().for_each(|connection| connection.outbox.erase());
@@ -254,7 +262,7 @@ impl<'a> Gate<'a> {
     }
 
     pub fn give_up(self, sealed: Sealed) -> Result<(), Error> {
-        self.0.submitter.exchange.open().map(|mut state| state.session.give_up_cut(sealed.seal))
+        self.0.submitter.exchange.open().map(|mut state| state.session.give_up_output_snapshot(sealed.seal))
     }
 
     /// For a worker that is to restore a chain.
@@ -268,7 +276,7 @@ impl Frozen<'_> {
         &self.sealed.holdings
     }
 
-    /// In the process that has been cut, or could not be.
+    /// In the process that has been captured, or could not be.
     pub fn thaw(self) -> Sealed {
         self.sealed
     }
@@ -280,7 +288,7 @@ impl Frozen<'_> {
         let state = &mut self.state;
         state.go_on_with(connection)?;
         let (now, holds) = (state.now(), self.session.lease.held());
-        state.session.resume_from_cut(now, identity, holds, self.may_have_more);
+        state.session.resume_from_output_snapshot(now, identity, holds, self.may_have_more);
         state.session.release_after_restore(unwanted);
         state.flush();
         Ok(())

@@ -15,8 +15,8 @@ use crate::threads::exchange::Locked;
 use crate::threads::waiters::Want;
 use crate::{Error, Host, OwnInputLog, Plain, Recorder, Worker};
 
-/// While this much waits for a cut, each print takes that long. It cannot wait for good, since the cut may need its
-/// thread.
+/// While this much waits for an output snapshot, each print takes that long. It cannot wait for good, since the
+/// snapshot may need its thread.
 const MAX_RIDING_BYTES: usize = 4 << 20;
 const PRINT_PAUSE: Duration = Duration::from_secs(1);
 
@@ -67,19 +67,19 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Returns once every submission that has been made so far has left with its cut. A thread that `will_change` the
-    /// outside has the next few wait for theirs.
-    pub fn await_cut_for_lead(self, host: &impl Host, will_change: bool) {
+    /// Returns once every submission that has been made so far has left with its output snapshot. A thread that
+    /// `will_change` the outside has the next few wait for theirs.
+    pub fn await_output_snapshot_for_lead(self, host: &impl Host, will_change: bool) {
         let exchange = &self.0.submitter.exchange;
         let Some(mut state) = exchange.lock().ok().filter(|state| !state.pool.is_suspended) else { return };
         will_change.then(|| state.session.note_change());
-        let Some(want) = state.session.hurry_cut_for_lead() else { return };
+        let Some(want) = state.session.hurry_output_snapshot_for_lead() else { return };
         drop(state);
         self.await_log(host, Some(want));
-        _ = exchange.lock().map(|mut state| state.session.note_cut_for_lead(want));
+        _ = exchange.lock().map(|mut state| state.session.note_output_snapshot_for_lead(want));
     }
 
-    /// Returns once all that the process has been told is saved. It needs no cut, and so no other thread.
+    /// Returns once all that the process has been told is saved. It needs no output snapshot, and so no other thread.
     pub fn catch_up(self) {
         self.await_log(&Plain, self.behind_gate().and_then(|mut state| state.session.catch_up()));
     }
@@ -99,7 +99,7 @@ impl<'a> Worker<'a> {
         self.await_log(&Plain, want);
     }
 
-    /// The same as the first, and for what it has read, unless that waits for a cut.
+    /// The same as the first, and for what it has read, unless that waits for an output snapshot.
     pub fn catch_up_with_inputs(self) {
         let want = self.behind_gate().and_then(|mut state| {
             send_news(&mut state);
@@ -128,7 +128,7 @@ impl<'a> Worker<'a> {
             .is_some_and(|state| !state.session.is_past_confirmed() || has_news(&state, with_native_clocks))
     }
 
-    /// Returns once that is saved, with a cut if outputs wait for those.
+    /// Returns once that is saved, with an output snapshot if outputs wait for those.
     pub fn await_saved_past(self, host: &impl Host) {
         let want = self.behind_gate().map(|mut state| {
             send_news(&mut state);
@@ -137,15 +137,21 @@ impl<'a> Worker<'a> {
         self.await_log(host, want);
     }
 
-    /// What the process has read goes ahead of it, and the node holds it until that is saved. It `needs_cut` if it may
-    /// show what is in no input log.
-    pub fn print(self, host: &impl Host, driver: CallerId, notice: Notice, needs_cut: bool) -> Result<(), Error> {
+    /// What the process has read goes ahead of it, and the node holds it until that is saved. It
+    /// `needs_output_snapshot` if it may show what is in no input log.
+    pub fn print(
+        self,
+        host: &impl Host,
+        driver: CallerId,
+        notice: Notice,
+        needs_output_snapshot: bool,
+    ) -> Result<(), Error> {
         let exchange = &self.0.submitter.exchange;
         let mut state = exchange.open()?;
         if !state.session.program_for(self.0.submitter.contexts.get()).runs_ahead {
             send_news(&mut state);
         }
-        state.speak().print(driver, notice, needs_cut);
+        state.speak().print(driver, notice, needs_output_snapshot);
         if state.session.riding_bytes() > MAX_RIDING_BYTES {
             drop(state);
             drop(exchange.wait(host, Want::Heard(session::Want::Release), Some(Instant::now() + PRINT_PAUSE))?);

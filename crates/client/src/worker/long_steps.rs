@@ -26,7 +26,7 @@ pub struct LongSteps {
 }
 
 impl LongSteps {
-    /// An undeclared step begins. Returns how soon the IO thread must be up, unless it will be anyway.
+    /// A nondeterministic step begins. Returns how soon the IO thread must be up, unless it will be anyway.
     pub fn handle_step(&mut self, now: Time) -> Option<Duration> {
         let is_unwatched = (std::mem::take(&mut self.is_put_off) || self.look_at.is_none()) && self.listener.is_some();
         is_unwatched.then(|| *self.look_at.insert(now + LONG_STEP) - now)
@@ -42,7 +42,7 @@ impl LongSteps {
     /// Returns how soon to call again.
     pub fn poll(&mut self, now: Time, work: &Work) -> Option<Duration> {
         if self.look_at? <= now {
-            let began = work.oldest_undeclared();
+            let began = work.oldest_nondeterministic();
             self.look_at = began.map(|began| began + LONG_STEP);
             if self.look_at? <= now {
                 self.due = self.listener.clone();

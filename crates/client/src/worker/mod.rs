@@ -1,6 +1,7 @@
 //! What only a worker does: take orders, and answer them.
 
 pub mod affinity;
+pub mod cancel_signal;
 pub mod capturer;
 pub mod effort;
 pub mod footprint;
@@ -9,11 +10,10 @@ pub mod hand_off;
 pub mod last_words;
 pub mod lead;
 mod long_steps;
-pub mod nudge;
 mod peers;
 pub mod pool;
+mod spin_wait;
 pub mod task_context;
-mod vigil;
 pub mod write_lease;
 
 use std::mem;
@@ -110,9 +110,9 @@ impl Worker<'_> {
         if let Some(spec) = order.spec().filter(|spec| matches!(spec.kind, Kind::Actor(..))) {
             self.0.lease.become_actor(spec.id.actor().object());
         }
-        let is_undeclared = matches!(order, Order::Run(run, _) if !run.spec.deterministic);
+        let is_nondeterministic = matches!(order, Order::Run(run, _) if !run.spec.deterministic);
         let now = state.now();
-        if is_undeclared && let Some(delay) = state.pool.long_steps.handle_step(now) {
+        if is_nondeterministic && let Some(delay) = state.pool.long_steps.handle_step(now) {
             submitter.exchange.alarm.ring_within(delay);
         }
         let Some(order) = state.session.take_order(now) else { return Ok(None) };
@@ -170,7 +170,7 @@ impl Worker<'_> {
         let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));
         let is_weighed = !step.is_task || step.deterministic;
         let work_us = if is_weighed { pool.work_of_call_us(session.work(), took_us) } else { 0 };
-        pool.vigil.handle_finish();
+        pool.spin_wait.handle_finish();
         if step.is_task || checkpoint.is_some() {
             state.inherit_holds();
         }

@@ -7,7 +7,7 @@ use upwell_protocol::session::Op;
 use upwell_protocol::{Failure, ObjectId};
 
 use super::Worker;
-use crate::{Error, Host, Recipe};
+use crate::{Error, Host, Template};
 
 /// In which the work item's owner is to answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -37,7 +37,7 @@ impl Worker<'_> {
             if !other.is_actor() {
                 return session.wait(host, &[other], 1, Some(ANSWER_TIMEOUT)).map(|ready| !ready.is_empty());
             }
-            match session.inquire(host, &Recipe::ping(held.clone()))? {
+            match session.inquire(host, &Template::ping(held.clone()))? {
                 Err(Failure::ActorDied { reason, .. }) if reason == Failure::MAY_BE_ENDING => {
                     host.block(|| thread::sleep(PING_TICK));
                 }

@@ -9,7 +9,7 @@ use super::affinity::Affinity;
 use super::effort::EffortMeter;
 use super::footprint::Footprint;
 use super::long_steps::LongSteps;
-use super::vigil::Vigil;
+use super::spin_wait::SpinWait;
 
 #[derive(Default)]
 pub struct Pool {
@@ -21,7 +21,7 @@ pub struct Pool {
     pub long_steps: LongSteps,
     /// The IO thread is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
-    pub vigil: Vigil,
+    pub spin_wait: SpinWait,
     pub affinity: Affinity,
     effort: EffortMeter,
 }
@@ -37,7 +37,7 @@ impl Pool {
     /// The worker is about to take this order.
     pub fn handle_order(&mut self, order: &Order) {
         if !order.is_task() {
-            self.vigil.handle_order(order);
+            self.spin_wait.handle_order(order);
             order.spec().and_then(Spec::callee).inspect(|actor| self.affinity.become_actor(*actor));
         }
         if matches!(order, Order::Checkpoint(_)) {

@@ -5,7 +5,7 @@ use upwell_protocol::watch::Remark;
 use upwell_protocol::{CallerId, Digest, Fingerprint, TaskId, Yield};
 use upwell_session::{Context, Urgency};
 
-use super::nudge;
+use super::cancel_signal;
 use crate::threads::waiters::Want;
 use crate::values::digest::Hash;
 use crate::{Error, Host, Outgoing, OwnInputLog, Ref, Session};
@@ -18,7 +18,7 @@ impl TaskContext<'_> {
     pub fn on_cancel(self, listener: impl Fn(TaskId) + Send + 'static) -> Result<(), Error> {
         let exchange = &self.0.submitter.exchange;
         exchange.open()?.pool.on_cancel = Some(Box::new(listener));
-        nudge::pass_to(exchange.alarm.clone());
+        cancel_signal::pass_to(exchange.alarm.clone());
         Ok(())
     }
 
@@ -210,8 +210,8 @@ impl TaskContext<'_> {
         self.say_within_step(Op::Preparing)
     }
 
-    pub fn expect_farewell(self) -> Result<(), Error> {
-        self.say(Op::ExpectFarewell)
+    pub fn expect_shutdown_hook(self) -> Result<(), Error> {
+        self.say(Op::ExpectShutdownHook)
     }
 
     /// The thread's step has raised, and its node is to keep what it would take to run that again.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::{env, thread, time::Duration};
 
-use upwell_client::{Outgoing, Plain, Recipe, Ref, Session};
+use upwell_client::{Outgoing, Plain, Ref, Session, Template};
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::{Address, KEY_FILE_VARIABLE, Key, rustls::StreamOwned, tls::Tls, unix};
 use upwell_protocol::session::{Op, Reply, Request};
@@ -269,8 +269,8 @@ pub fn blob(id: BlobId, bytes: &[u8]) -> Value {
 }
 
 pub fn call(session: &Session, args: &[u8]) -> Result<Ref, upwell_client::Error> {
-    let recipe = Recipe::call("method".into(), session.adopt(object(0).task.actor().object()), 1, false);
-    Ok(session.submit(&Plain, &recipe, &Outgoing::plain(args), &[])?.remove(0))
+    let template = Template::call("method".into(), session.adopt(object(0).task.actor().object()), 1, false);
+    Ok(session.submit(&Plain, &template, &Outgoing::plain(args), &[])?.remove(0))
 }
 
 pub fn get(session: &Session, object: ObjectId) -> upwell_client::Incoming {

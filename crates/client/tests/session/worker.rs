@@ -46,7 +46,7 @@ fn serve<T>(session: &Session, body: impl FnOnce(Order) -> T) -> T {
 }
 
 #[test]
-fn a_declared_step_waits_for_its_first_save_only_and_its_refs_cost_nothing() {
+fn a_deterministic_step_waits_for_its_first_save_only_and_its_refs_cost_nothing() {
     let (_node, session, mut wire) = start();
     wire.reply(Reply::Run(task(1)));
     let client = || serve(&session, |_| (0..2).for_each(|_| drop(call(&session, b"").unwrap())));

@@ -313,9 +313,9 @@ impl Cluster {
             }
             Happening::Timer => drop(node.timer.take_if(|at| *at <= now)),
             Happening::CopiesTurn(incarnation) if incarnation == me.incarnation => {
-                let changes = process
-                    .view()
-                    .map(|view| wishes(view, me, &node.incarnations, [node.reach, node.damaged], self.proves_learners));
+                let changes = process.view().map(|view| {
+                    requests_of(view, me, &node.incarnations, [node.reach, node.damaged], self.proves_learners)
+                });
                 changes.into_iter().flatten().for_each(|change| process.propose(now, change));
                 self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(incarnation));
             }
@@ -390,7 +390,7 @@ pub fn address(index: usize) -> SocketAddr {
 }
 
 /// What the copies on node `me` would ask for, if they always had something to save and learners caught up at once.
-fn wishes(
+fn requests_of(
     view: &View,
     me: Peer,
     incarnations: &[Incarnation],

@@ -8,7 +8,7 @@ use crate::hooks::CHILDREN;
 /// For a thread that is about to start a process, and may still allocate.
 pub extern "C" fn prepare() {
     let thread = Thread::current();
-    CHILDREN.get().filter(|_| thread.is_caught.get()).inspect(|it| it.prepare(thread.is_excused()));
+    CHILDREN.get().filter(|_| thread.is_caught.get()).inspect(|it| it.prepare(thread.is_exempted()));
 }
 
 pub fn is_wanted(call: &Syscall) -> bool {

@@ -166,7 +166,7 @@ unsafe fn estimate(clock: clockid_t, stack: *const usize) -> Result<i64, Option<
     let (thread, site) = (Thread::current(), LATEST_SITE.load(Relaxed));
     let is_wall = clock == libc::CLOCK_REALTIME;
     let is_recorded = thread.selector.load(Relaxed) == BLOCK
-        && !(thread.is_excused() || thread.is_foreign.get() || thread.is_in_handler.get());
+        && !(thread.is_exempted() || thread.is_foreign.get() || thread.is_in_handler.get());
     let recorder = CLOCK_RECORDER.get().filter(|_| site != 0 && is_recorded && (is_wall || clock == CLOCK_MONOTONIC));
     let recorder = recorder.ok_or(None)?;
     // SAFETY: the caller's promise, and every such processor has the instruction.
@@ -177,7 +177,7 @@ unsafe fn estimate(clock: clockid_t, stack: *const usize) -> Result<i64, Option<
     Ok(time_ns)
 }
 
-/// What the caller is told. `None` if that is the engine, or a thread that has no net.
+/// What the caller is told. `None` if that is the engine, or a thread that has no interception.
 ///
 /// # Safety
 /// As for [`caller_of`].
@@ -189,7 +189,7 @@ unsafe fn shown(clock: clockid_t, real_ns: i64, ticks: Option<u64>, stack: *cons
     let now_ns = real_ns + if is_monotonic(clock) { AHEAD_NS.load(Relaxed) } else { 0 };
     let is_engines = libraries.engine.code.contains(&caller);
     let is_left_alone =
-        is_engines || libraries.interpreter.code.contains(&caller) || thread.is_excused() || thread.is_foreign.get();
+        is_engines || libraries.interpreter.code.contains(&caller) || thread.is_exempted() || thread.is_foreign.get();
     // A handler may have interrupted the engine, whose locks the recorder needs.
     let recorder = CLOCK_RECORDER.get().filter(|_| !is_left_alone && !thread.is_in_handler.get());
     let site = recorder.map_or(0, |_| site_of(caller, clock));
@@ -205,7 +205,7 @@ unsafe fn shown(clock: clockid_t, real_ns: i64, ticks: Option<u64>, stack: *cons
     if recorder.is_none() && !is_left_alone {
         report::note_at(libc::SYS_clock_gettime, caller, 0);
     }
-    let is_unrecorded = recorder.is_none() && (thread.is_foreign.get() || !is_left_alone) && !thread.is_excused();
+    let is_unrecorded = recorder.is_none() && (thread.is_foreign.get() || !is_left_alone) && !thread.is_exempted();
     if is_unrecorded && is_wall(time_ns / NS_PER_S) {
         report::HAS_DRAWN.store(true, Relaxed);
     }

@@ -1,5 +1,5 @@
 //! Keeps a wait as long as it was meant to be, though its deadline was worked out from a reading that was replayed,
-//! and though a cut interrupts it.
+//! and though an output snapshot interrupts it.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 

@@ -88,7 +88,7 @@ impl Syscall {
     }
 }
 
-/// Makes the call, unless the condition is false just ahead of it. This needs no net.
+/// Makes the call, unless the condition is false just ahead of it. This needs no interception.
 ///
 /// # Safety
 /// The call must be sound with these arguments.

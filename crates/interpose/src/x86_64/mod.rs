@@ -1,4 +1,4 @@
-//! The net for x86-64 with glibc.
+//! Interception for x86-64 with glibc.
 
 mod children;
 mod clocks;
@@ -46,12 +46,12 @@ pub use self::postponed::{
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
-use crate::Excuse;
+use crate::Exemption;
 
 static IS_PREPARED: AtomicBool = AtomicBool::new(false);
 static IS_UP: AtomicBool = AtomicBool::new(false);
 
-/// Why no process on this machine could have a net. First call it from a thread that has none.
+/// Why no process on this machine could have interception. First call it from a thread that has none.
 pub fn obstacle() -> Option<&'static str> {
     static OBSTACLE: std::sync::OnceLock<Option<&str>> = std::sync::OnceLock::new();
     *OBSTACLE.get_or_init(|| match () {
@@ -94,7 +94,7 @@ pub fn start() {
     }
 }
 
-/// For a thread that a hook has started, which is claimed from now on. The net would not know of it otherwise.
+/// For a thread that a hook has started, which is claimed from now on. Interception would not know of it otherwise.
 pub fn adopt_thread() {
     signals::change_mask(libc::SIG_UNBLOCK, libc::SIGSYS);
     Thread::current().begin(false, false);
@@ -106,7 +106,7 @@ pub fn is_up() -> bool {
     IS_UP.load(SeqCst)
 }
 
-/// Whether the calling thread is under the net.
+/// Whether the calling thread is under interception.
 pub fn is_caught() -> bool {
     is_up() && Thread::current().is_caught.get()
 }
@@ -130,7 +130,7 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// For a call of the C library's that only waits on a futex of this process, or wakes its waiters. It is caught only if
-/// the net might have something to do, as with a deadline that it must correct.
+/// interception might have something to do, as with a deadline that it must correct.
 #[inline]
 pub fn synchronise<T>(has_deadline: bool, work: impl FnOnce() -> T) -> T {
     let thread = Thread::current();
@@ -154,7 +154,7 @@ pub fn is_exempt() -> bool {
 pub fn is_recorded_caller(caller: usize) -> bool {
     let (thread, libraries) = (Thread::current(), libraries::get());
     let is_programs = ![&libraries.engine, &libraries.interpreter].iter().any(|it| it.code.contains(&caller));
-    let is_apart = thread.is_excused() || thread.is_foreign.get() || thread.is_in_handler.get();
+    let is_apart = thread.is_exempted() || thread.is_foreign.get() || thread.is_in_handler.get();
     thread.selector.load(SeqCst) == thread::BLOCK && is_programs && !is_apart
 }
 
@@ -169,12 +169,12 @@ pub fn set_claimed(is_claimed: bool) -> bool {
 
 /// Returns the one that the thread had before.
 #[inline]
-pub fn set_excuse(excuse: Excuse) -> Excuse {
+pub fn set_exemption(exemption: Exemption) -> Exemption {
     let thread = Thread::current();
     if thread.selector.load(SeqCst) == thread::BLOCK {
         thread.is_in_handler.set(false); // Only a hook calls this from a handler, but one may have left by a jump.
     }
-    thread.excuse.replace(excuse)
+    thread.exemption.replace(exemption)
 }
 
 /// The kernel catches no call of a child, so it is left with the signal actions that the program has set.

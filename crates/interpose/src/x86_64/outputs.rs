@@ -92,7 +92,7 @@ pub fn pass_gate(call: &Syscall) {
 /// By the time of its system call, glibc has locked the heap, which the gate may use.
 pub extern "C" fn before_fork() {
     let thread = Thread::current();
-    if super::is_up() && thread.is_caught.get() && !thread.is_excused() {
+    if super::is_up() && thread.is_caught.get() && !thread.is_exempted() {
         pass_gate(&Syscall { number: SYS_fork, arguments: [0; 6], caller: 0, is_claimed: false });
         FORKS_PASSED.fetch_add(1, SeqCst);
     }

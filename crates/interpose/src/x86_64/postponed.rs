@@ -15,7 +15,7 @@ use super::thread::{BLOCK, Thread};
 use super::trap::ARGUMENTS;
 use super::{libraries, stubs, table};
 use crate::hooks::INTERPRETER;
-use crate::{Effect, Excuse, Syscall};
+use crate::{Effect, Exemption, Syscall};
 
 /// The value that those timers send. An image passes over them.
 pub const POSTPONED_SIGNAL: usize = 0x7570_7765_6c6c_2d73;
@@ -75,7 +75,8 @@ pub fn may_use_engine() -> bool {
     !Thread::current().is_in_handler.get() || IN_INTERPRETER.load(SeqCst) == this_thread()
 }
 
-/// While an image is being taken, there could be no cut for what a handler does. Returns whether they were held before.
+/// While an image is being taken, there could be no output snapshot for what a handler does. Returns whether they were
+/// held before.
 pub fn hold_handlers(are_held: bool) -> bool {
     ARE_HELD.swap(are_held, SeqCst)
 }
@@ -276,12 +277,13 @@ fn run_at(place: Place, handler: impl FnOnce()) {
         // What it does is the program's own, whichever shim it has interrupted.
         (Place::Nothing, Some(interpreter)) => {
             thread.is_in_handler.set(false);
-            let (was_claimed, excuse) = (thread.is_claimed.replace(false), thread.excuse.replace(Excuse::None));
+            let (was_claimed, exemption) =
+                (thread.is_claimed.replace(false), thread.exemption.replace(Exemption::None));
             let was_paused = (interpreter.set_unrecorded)(false);
             handler();
             (interpreter.set_unrecorded)(was_paused);
             thread.is_claimed.set(was_claimed);
-            thread.excuse.set(excuse);
+            thread.exemption.set(exemption);
         }
         (Place::Interpreter, _) => {
             TIMEOUTS.fetch_add(1, SeqCst);

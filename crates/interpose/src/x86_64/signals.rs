@@ -19,7 +19,7 @@ const SIGSYS_BIT: usize = 1 << (libc::SIGSYS - 1);
 static NEVER_BLOCKED: usize = SIGSYS_BIT | 1 << (libc::SIGTRAP - 1);
 /// A store to memory that the engine has protected would likewise kill a thread that had this blocked.
 const SIGSEGV_BIT: usize = 1 << (libc::SIGSEGV - 1);
-/// No cut could stop a thread that had this blocked.
+/// No output snapshot could stop a thread that had this blocked.
 const STOP_BIT: usize = 1 << (super::side_stack::STOP_SIGNAL - 1);
 const HAS_RESTORER: usize = 0x0400_0000;
 const RESETS: usize = libc::SA_RESETHAND.cast_unsigned() as usize;

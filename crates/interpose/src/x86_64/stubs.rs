@@ -38,7 +38,7 @@ pub const CORRECT: Duties = 8;
 pub const POLLS: Duties = 16;
 /// That has ended, and the call is to be made again.
 pub const AGAIN: Duties = 32;
-/// It gives entropy, which a cut that is taken before it returns does not hold.
+/// It gives entropy, which an output snapshot that is taken before it returns does not hold.
 pub const DRAW: Duties = 64;
 /// It has been interrupted with some of its bytes moved, and goes on with the rest.
 pub const TRANSFERS: Duties = 128;

@@ -1,4 +1,4 @@
-//! What the net keeps for each thread.
+//! What interception keeps for each thread.
 //!
 //! A library's thread-local variables are allocated at their first use, which may be inside `malloc`. So this lies in
 //! two words of the thread's control block, which glibc reserves and never uses: its `unused_vgetcpu_cache`.
@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst, compiler_fence};
 
-use crate::Excuse;
+use crate::Exemption;
 
 /// From the thread pointer.
 pub const OFFSET: usize = 0x38;
@@ -19,14 +19,14 @@ pub struct Thread {
     /// The kernel reads it at each call.
     pub selector: AtomicU8,
     pub is_in_handler: Cell<bool>,
-    /// It has the net, though that may be letting the engine's calls through for the moment.
+    /// It has interception, though that may be letting the engine's calls through for the moment.
     pub is_caught: Cell<bool>,
     pub is_claimed: Cell<bool>,
     /// Native code has started it, so nothing records what it computes.
     pub is_foreign: Cell<bool>,
     /// It is foreign, and is not waiting.
     pub is_running: Cell<bool>,
-    pub excuse: Cell<Excuse>,
+    pub exemption: Cell<Exemption>,
     /// How far its last reading was behind the truth, having been replayed, and of which clock.
     pub lags_wall_clock: Cell<bool>,
     pub lag_ns: Cell<i64>,
@@ -60,14 +60,14 @@ impl Thread {
         self.is_claimed.set(false);
         self.is_foreign.set(is_foreign);
         self.is_running.set(is_running);
-        self.excuse.set(Excuse::None);
+        self.exemption.set(Exemption::None);
         self.lag_ns.set(0);
         self.selector.store(BLOCK, SeqCst);
     }
 
     #[inline]
-    pub fn is_excused(&self) -> bool {
-        self.is_claimed.get() || self.excuse.get() > Excuse::Inputs
+    pub fn is_exempted(&self) -> bool {
+        self.is_claimed.get() || self.exemption.get() > Exemption::Inputs
     }
 
     pub fn leave(&self) {

@@ -45,7 +45,7 @@ impl Start {
         self.has(libc::CLONE_THREAD)
     }
 
-    /// Where to make the call. `None` if that cannot be done under the net.
+    /// Where to make the call. `None` if that cannot be done under interception.
     pub fn stub(&self, call: &Syscall, stack: usize) -> Option<usize> {
         if self.is_thread() && self.has_control_block() {
             let is_foreign = !self.begins_in_known_code();

@@ -14,7 +14,7 @@ use super::{
     transfers,
 };
 use crate::hooks::{BEFORE_AFFINITY_SHOWS, BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
-use crate::{Effect, Excuse, Syscall, Verdict, report};
+use crate::{Effect, Exemption, Syscall, Verdict, report};
 
 /// In a signal's details.
 pub const OF_DISPATCH: c_int = 2;
@@ -24,7 +24,7 @@ pub const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, R
 enum Outcome {
     Done(i64),
     Stub(usize, Duties),
-    /// The thread leaves the net, and makes the call again where it was.
+    /// The thread leaves interception, and makes the call again where it was.
     Escape,
 }
 
@@ -40,7 +40,7 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
         number: (register(REG_RAX) as c_int).into(),
         arguments: ARGUMENTS.map(|name| register(name) as usize),
         caller: next,
-        is_claimed: thread.is_excused(),
+        is_claimed: thread.is_exempted(),
     };
     if let Some(frame) = stubs::frame_of(next, stack) {
         let step = if call.number == BEFORE_CALL { correct } else { finish };
@@ -165,7 +165,8 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         let before_repeatable = || {
             if !call.is_claimed && observed == Verdict::Unknown {
                 report::count_one();
-                // A process writes there as it aborts, and one that went on from a cut just here would too.
+                // A process writes there as it aborts, and one that went on from an output snapshot just here would
+                // too.
                 let is_to_standard_error = call.arguments[0] as c_int == libc::STDERR_FILENO;
                 (!is_to_standard_error).then(|| outputs::pass_gate(call));
             }
@@ -199,15 +200,15 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
 
 fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
     let is_change = || effect == Effect::Change && !descriptors::only_reads_file(call);
-    match thread.excuse.get() {
+    match thread.exemption.get() {
         _ if effect == Effect::Harmless || thread.is_claimed.get() => return 0,
-        Excuse::All => return 0,
-        Excuse::Loading => {
+        Exemption::All => return 0,
+        Exemption::Loading => {
             is_change().then(report::count_one);
             return 0;
         }
-        Excuse::Inputs if !is_change() => return 0,
-        Excuse::Inputs | Excuse::None => {}
+        Exemption::Inputs if !is_change() => return 0,
+        Exemption::Inputs | Exemption::None => {}
     }
     if descriptors::draws_entropy(call) {
         return NOTE | stubs::DRAW;

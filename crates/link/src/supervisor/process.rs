@@ -99,7 +99,7 @@ impl Supervisor {
     fn handle_call(&mut self, listener: &Rc<Listener>, call: HeldCall) {
         let is_signal = super::SIGNALLERS.iter().any(|(number, _)| *number == call.number);
         match Pid::from_raw(call.thread).filter(|_| listener.concerns_worker(&call)) {
-            Some(thread) if self.link.is_some() && (is_signal || can_be_cut(thread, self.worker)) => {
+            Some(thread) if self.link.is_some() && (is_signal || can_be_held(thread, self.worker)) => {
                 self.held.push((listener.clone(), call));
             }
             // It is about to be swept away, and its successor goes on from before this call.
@@ -223,8 +223,9 @@ fn maps_data(call: &HeldCall) -> bool {
     size_bytes != size_of::<libc::sem_t>() && (access as i32 & libc::PROT_WRITE != 0 || !path().is_ok_and(is_systems))
 }
 
-/// Whether a cut of the worker could hold this thread where it is. The parent of a `vfork` cannot be stopped.
-fn can_be_cut(thread: Pid, worker: Pid) -> bool {
+/// Whether an output snapshot of the worker could hold this thread where it is. The parent of a `vfork` cannot be
+/// stopped.
+fn can_be_held(thread: Pid, worker: Pid) -> bool {
     let Some(parent) = leftovers::parent_of(thread) else { return false };
     // SAFETY: it touches no memory.
     let order = unsafe { libc::syscall(libc::SYS_kcmp, thread.as_raw_pid(), parent.as_raw_pid(), KCMP_VM, 0, 0) };

@@ -7,7 +7,7 @@
 //! - Replication. A shard is a saved log with a short unsaved tail, and a failover cuts the tail.
 //! - Deposed primaries. They can send only saved shard messages, which the model lets come at any time anyway.
 //! - Placement. A work item may move anywhere at any moment, within the budget.
-//! - Blobs, arguments that are refs, names, kills, crash limits, declared code, and replays that differ.
+//! - Blobs, arguments that are refs, names, kills, crash limits, deterministic code, and replays that differ.
 //!
 //! Once no failover is left in the budget, records are saved as they are written, since nothing can cut them.
 

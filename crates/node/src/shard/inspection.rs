@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use upwell_protocol::watch::{Account, Backlog, Origin, Outcome, Query, State, Vitals, WorkItemReport};
+use upwell_protocol::watch::{Account, ActorStats, Backlog, Origin, Outcome, Query, State, WorkItemReport};
 use upwell_protocol::{Body, CallerId, Map, ObjectId, Spec, TaskId, Time};
 use upwell_store::tables::{Progress, Step, WorkItem};
 
@@ -151,7 +151,7 @@ impl Inspection<'_> {
                 .is_some_and(|work_item| work_item.savepoint().is_some()),
             worker: self.executor.worker_of(spec.id),
             pid: None,
-            vitals: None,
+            stats: None,
         }
     }
 
@@ -212,7 +212,7 @@ impl Inspection<'_> {
             (None, None) => (steps.start, Origin::Constructor),
         };
         let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(work_item));
-        let mut vitals = Vitals { name, restarts, replay_steps, kept_bytes, restores_from, ..Vitals::default() };
+        let mut stats = ActorStats { name, restarts, replay_steps, kept_bytes, restores_from, ..ActorStats::default() };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
         } else if self.suspension.is_suspended(id) {
@@ -220,17 +220,17 @@ impl Inspection<'_> {
         } else if let Some(instance) = self.executor.instances.get(&id) {
             let running = instance.in_flight().front().and_then(|step| tables.step(*step));
             let attempt = running.and_then(|step| self.executor.attempts.get(&step.spec.id));
-            instance.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at()), &mut vitals);
+            instance.stats.describe(self.now, attempt.map(|attempt| attempt.started_at()), &mut stats);
             report.state = match running {
                 _ if instance.is_restoring() || running.is_some_and(|step| step.progress != Progress::Open) => {
-                    State::Replaying { left: instance.vitals.left_to_replay() }
+                    State::Replaying { left: instance.stats.left_to_replay() }
                 }
                 Some(step) if step.spec.id == id => report.state,
                 Some(step) => State::Serving(step.spec.id),
                 None => State::Idle,
             };
         }
-        WorkItemReport { id: id.actor().object(), vitals: Some(vitals), ..report }
+        WorkItemReport { id: id.actor().object(), stats: Some(stats), ..report }
     }
 }
 

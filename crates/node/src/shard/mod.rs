@@ -24,7 +24,7 @@ use upwell_protocol::{
 use upwell_store::tables::{Displacement, Effect, MoveReason, Record, orphan_sets};
 
 pub use self::execution::recording::{Cue, Player, Recording};
-use self::execution::{Executor, FAREWELL_TIMEOUT, Interruptions, captures};
+use self::execution::{Executor, Interruptions, SHUTDOWN_HOOK_TIMEOUT, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
 use self::log::{
@@ -767,10 +767,10 @@ impl Shard {
             .open_work_items()
             .filter(|work_item| !work_item.is_detached)
             .filter_map(|work_item| work_item.actor.as_ref());
-        let hooked = actors.filter(|actor| actor.says_farewell());
+        let hooked = actors.filter(|actor| actor.has_shutdown_hook());
         let living = hooked.filter(|actor| actor.death.is_none());
-        let max_waits = living.map(|actor| if actor.is_dismissed { FAREWELL_TIMEOUT } else { LAST_CALLS_TIMEOUT });
-        max_waits.chain(self.interruptions.has_departing().then_some(FAREWELL_TIMEOUT)).max().unwrap_or_default()
+        let max_waits = living.map(|actor| if actor.is_dismissed { SHUTDOWN_HOOK_TIMEOUT } else { LAST_CALLS_TIMEOUT });
+        max_waits.chain(self.interruptions.has_departing().then_some(SHUTDOWN_HOOK_TIMEOUT)).max().unwrap_or_default()
     }
 
     /// Whether tasks have left files open in an idle worker.
@@ -786,7 +786,7 @@ impl Shard {
     }
 
     pub fn max_wait_for_files(&self) -> Duration {
-        if self.interruptions.is_any_closing() { FAREWELL_TIMEOUT } else { Duration::default() }
+        if self.interruptions.is_any_closing() { SHUTDOWN_HOOK_TIMEOUT } else { Duration::default() }
     }
 
     pub fn is_drained(&self) -> bool {

@@ -267,7 +267,8 @@ pub struct WorkItemReport {
     pub worker: Option<SessionId>,
     /// Of that worker. The runtime fills it in.
     pub pid: Option<u32>,
-    pub vitals: Option<Vitals>,
+    #[serde(rename = "vitals")]
+    pub stats: Option<ActorStats>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -299,7 +300,7 @@ pub enum State {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct ActorStats {
     pub name: Option<String>,
     pub restarts: u32,
     /// `None` unless it has taken or loaded one in its present worker.

@@ -24,7 +24,7 @@ use crate::session::Session;
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
-const CUT_PAUSE: Duration = Duration::from_millis(5);
+const OUTPUT_SNAPSHOT_PAUSE: Duration = Duration::from_millis(5);
 /// How often the spooler looks for an end that has been trapped.
 const TRAP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// A thread that faults may have the lock itself.
@@ -48,7 +48,7 @@ static ENDING: Mutex<Option<Ending>> = Mutex::new(None);
 static TAILS: Mutex<Vec<Tail>> = Mutex::new(Vec::new());
 static IS_ENDING: AtomicBool = AtomicBool::new(false);
 
-/// What a stream has been given since Python last read its file for a cut.
+/// What a stream has been given since Python last read its file for an output snapshot.
 struct Tail {
     stream: mem::ManuallyDrop<Stream>,
     offset: u64,
@@ -310,7 +310,7 @@ fn spool(streams: [Stream; 2], bell: &io::PipeReader) -> [Stream; 2] {
         // No restored process has this thread, so it must not be in line for the lock.
         match TAILS.try_lock() {
             Some(_turn) => open.retain(|stream| stream.pass_on(&mut buffer).is_some()),
-            None => thread::sleep(CUT_PAUSE),
+            None => thread::sleep(OUTPUT_SNAPSHOT_PAUSE),
         }
         if is_last {
             return streams;

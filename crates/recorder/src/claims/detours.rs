@@ -1,5 +1,5 @@
-//! Notes each change to a claimed file. The net shows those. Where there is none, the C library's functions that change
-//! a file begin with a jump, in this process's copy.
+//! Notes each change to a claimed file. Interception shows those. Where there is none, the C library's functions that
+//! change a file begin with a jump, in this process's copy.
 //!
 //! Libraries have been linked to them already, and its own streams call them directly. A change that comes another
 //! way, as by a bare system call, is taken for another process's, so it is never undone.
@@ -18,7 +18,7 @@ use upwell_interpose::Syscall;
 
 use super::{CLAIMANT_PID, CLAIMS, with_locked};
 
-/// The C library's own. The engine's goes past the net, and these are the program's calls.
+/// The C library's own. The engine's goes past interception, and these are the program's calls.
 pub fn programs_syscall() -> unsafe extern "C" fn(c_long, ...) -> c_long {
     static FOUND: OnceLock<usize> = OnceLock::new();
     // SAFETY: that is the name of a function of this type.

@@ -54,7 +54,7 @@ fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     }
 }
 
-/// In a process that has been restored from a cut. It has another ID, but is no fork.
+/// In a process that has been restored from an output snapshot. It has another ID, but is no fork.
 pub fn resume() {
     if CLAIMANT_PID.load(Relaxed) != 0 {
         CLAIMANT_PID.store(process::id(), Relaxed);

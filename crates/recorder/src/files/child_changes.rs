@@ -13,7 +13,7 @@ use super::children::{self, maps};
 pub enum News {
     /// A child waits to make it. For all that is known here, an earlier attempt may have made it or cannot have.
     Asked { may_be_repeat: bool },
-    /// It has had its cut or can have none, and is about to be made.
+    /// It has had its output snapshot or can have none, and is about to be made.
     Admitted,
 }
 

@@ -1,9 +1,9 @@
-//! A change to a file that no input log has is *covered*: a cut is saved ahead of it, so nothing before it is run
-//! again.
+//! A change to a file that no input log has is *covered*: an output snapshot is saved ahead of it, so nothing before it
+//! is run again.
 //!
 //! That goes for a library's own thread, a file that is mapped too, and a descriptor from an earlier step. A process
-//! that is restored from the cut stands in the call, which is the one change in doubt. It is made again if it has a
-//! place, and looked for if it has none.
+//! that is restored from the snapshot stands in the call, which is the one change in doubt. It is made again if it has
+//! a place, and looked for if it has none.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
@@ -17,8 +17,8 @@ use upwell_interpose::Syscall;
 
 use super::append_marks::Begun;
 use super::calls::{self, ByDescriptor, ByPath};
-use super::cutting::{self, Outcome};
 use super::input_log::InputLog;
+use super::output_snapshots::{self, Outcome};
 use super::repeats::{self, WriteMode};
 use super::{barrier, deferred, held, native, opened, reservations, sessions, unlogged};
 
@@ -40,7 +40,8 @@ enum Sign {
     Name,
 }
 
-/// It is held from ahead of a cut until the change has been made, and never while the interpreter's lock is.
+/// It is held from ahead of an output snapshot until the change has been made, and never while the interpreter's lock
+/// is.
 static TURN: Mutex<()> = Mutex::new(());
 
 impl Change {
@@ -92,16 +93,16 @@ impl Change {
         Some(if is_append { Change::Append(descriptor) } else { Change::Placed(descriptor) })
     }
 
-    /// Waits for a cut, and returns what makes the change. None if the work item is left to its history.
+    /// Waits for an output snapshot, and returns what makes the change. None if the work item is left to its history.
     fn cover<'a>(&'a self, call: &'a Syscall) -> Option<impl Fn() -> i64 + use<'a>> {
         if matches!(self, Change::Naming(_)) && may_differ() {
             held::note_changes(); // A replay would come to another name, or to other contents.
         }
-        let may_cut = cutting::is_possible() && self.close_gate(call);
+        let may_take_output_snapshot = output_snapshots::is_possible() && self.close_gate(call);
         let unsaved = self.note(call);
         let (sign, restores) = (self.sign(Some(*held::TOKEN)), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
-        let outcome = if may_cut { held::take_cut(released) } else { Outcome::Refused };
+        let outcome = if may_take_output_snapshot { held::take_output_snapshot(released) } else { Outcome::Refused };
         let is_restored = held::restores() != restores;
         let is_superseded = match outcome {
             Outcome::Refused if !is_restored && repeats::save(&unsaved) => return None,
@@ -117,16 +118,19 @@ impl Change {
         })
     }
 
-    /// Only a current cut keeps the note of a change from being saved ahead of that change's own cut. A replay would
-    /// then fail for a change that was never made. Returns false if cuts are refused.
+    /// Only a current output snapshot keeps the note of a change from being saved ahead of that change's own snapshot.
+    /// A replay would then fail for a change that was never made. Returns false if snapshots are refused.
     fn close_gate(&self, call: &Syscall) -> bool {
         let is_fatal = self.folder_of_new_name(call).is_some()
             || matches!(self, Change::Placed(it) | Change::Append(it) if !opened::is_log(*it));
-        let is_closed = held::has_changes() && cutting::gate().is_some_and(|it| it.is_covered());
-        !is_fatal || is_closed || (held::note_changes(), !matches!(held::take_cut(None), Outcome::Refused)).1
+        let is_closed = held::has_changes() && output_snapshots::gate().is_some_and(|it| it.is_covered());
+        !is_fatal
+            || is_closed
+            || (held::note_changes(), !matches!(held::take_output_snapshot(None), Outcome::Refused)).1
     }
 
-    /// The `sign` and the count of `restores` are from ahead of any cut that may have found the thread in this call.
+    /// The `sign` and the count of `restores` are from ahead of any output snapshot that may have found the thread in
+    /// this call.
     fn make(&self, call: &Syscall, sign: &Option<Sign>, restores: u64) -> i64 {
         (held::restores() != restores).then(|| self.settle(call, sign)).flatten().unwrap_or_else(|| match sign {
             Some(Sign::Append(append)) => append.make(call),
@@ -152,7 +156,7 @@ impl Change {
     /// That stands for a name which may be another in a replay.
     fn folder_of_new_name(&self, call: &Syscall) -> Option<&Path> {
         let (Change::Naming(path), Some((ByPath::Make, _))) = (self, calls::by_path(call)) else { return None };
-        path.parent().filter(|_| may_differ() && cutting::is_possible())
+        path.parent().filter(|_| may_differ() && output_snapshots::is_possible())
     }
 
     /// An append is marked if it has a `writer`.
@@ -166,7 +170,7 @@ impl Change {
         }
     }
 
-    /// In a restored process. The result, if the process that was cut had made it.
+    /// In a restored process. The result, if the process that was captured had made it.
     fn settle(&self, call: &Syscall, sign: &Option<Sign>) -> Option<i64> {
         match self {
             Change::Append(descriptor) => matches!(sign, Some(Sign::Append(it)) if it.was_made(call)).then(|| {
@@ -198,45 +202,46 @@ fn is_counted(descriptor: RawFd) -> bool {
 
 /// For changes that have been made, and that the input log no longer answers for.
 pub fn cover_past() {
-    if !upwell_interpose::is_claimed() && cutting::is_possible() {
+    if !upwell_interpose::is_claimed() && output_snapshots::is_possible() {
         held::note_changes();
-        cutting::without_interpreter(cutting::take);
+        output_snapshots::without_interpreter(output_snapshots::take);
     }
 }
 
 /// For a descriptor that the caller will close itself.
 pub fn cover_closing(call: &Syscall) {
     if let Some(Change::Release(descriptor)) =
-        Change::of(call).filter(|_| cutting::is_possible() && !cutting::is_unrecorded())
+        Change::of(call).filter(|_| output_snapshots::is_possible() && !output_snapshots::is_unrecorded())
     {
         cover_release(Some(descriptor));
     }
 }
 
-/// For a lock that the last cut counts on. It has been given up, or is about to be by this descriptor.
+/// For a lock that the last output snapshot counts on. It has been given up, or is about to be by this descriptor.
 pub fn cover_release(descriptor: Option<RawFd>) {
     let _covering = held::Covering::begin();
-    cutting::without_interpreter(|| {
+    output_snapshots::without_interpreter(|| {
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        held::take_cut(descriptor);
+        held::take_output_snapshot(descriptor);
     });
 }
 
 /// For a call that no stand-in and no input log has. The result, unless it is to be made as any other is.
 pub fn handle(call: &Syscall) -> Option<i64> {
-    let change = Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !cutting::is_unrecorded())?;
+    let change =
+        Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !output_snapshots::is_unrecorded())?;
     if let Change::Append(descriptor) = change {
         if let Some(result) = deferred::add(call, descriptor) {
             return Some(result);
         }
         deferred::await_all();
     }
-    cutting::gate()?;
+    output_snapshots::gate()?;
     let _covering = held::Covering::begin();
-    if !cutting::is_possible() {
+    if !output_snapshots::is_possible() {
         return change.cover(call).map(|make| make());
     }
-    cutting::without_interpreter(|| {
+    output_snapshots::without_interpreter(|| {
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let make = change.cover(call)?;
         upwell_interpose::note(call);
@@ -245,7 +250,8 @@ pub fn handle(call: &Syscall) -> Option<i64> {
     })
 }
 
-/// For a change that needs no cut, since a stand-in has it or it may be made twice. Another thread may be taking one.
+/// For a change that needs no output snapshot, since a stand-in has it or it may be made twice. Another thread may be
+/// taking one.
 pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
     (barrier::is_in_use() && !upwell_interpose::is_in_handler()).then_some(())?;
     let is_write = matches!(calls::by_descriptor(call), ByDescriptor::Write | ByDescriptor::Change);
@@ -267,7 +273,7 @@ pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
     Some(barrier::pass(|| change.make(call, &sign, restores)))
 }
 
-/// For a batch of deferred appends. `write` is given what makes it, whether or not that could have a cut.
+/// For a batch of deferred appends. `write` is given what makes it, whether or not that could have an output snapshot.
 pub fn append(call: &Syscall, write: impl FnOnce(&dyn Fn() -> i64)) {
     with_cover(call, &Change::Append(call.arguments[0] as RawFd), write);
 }

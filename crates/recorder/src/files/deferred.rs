@@ -1,6 +1,6 @@
-//! Appends to a log that no input log has are *deferred*, so that many share one cut. Their bytes stay in the process,
-//! and a thread of the engine's makes them as one covered change. So they are in the cut, and are written once that is
-//! saved.
+//! Appends to a log that no input log has are *deferred*, so that many share one output snapshot. Their bytes stay in
+//! the process, and a thread of the engine's makes them as one covered change. So they are in the snapshot, and are
+//! written once that is saved.
 //!
 //! Whatever could show that they are missing waits for them: an output, a request of the outside, or a system call.
 //! Those that cannot be written are tried until they are, or until a later append has been given the error.
@@ -20,7 +20,7 @@ use rustix::fs::{SeekFrom, Stat};
 use upwell_interpose::{Effect, Syscall};
 
 use super::calls::{self, ByDescriptor, ByPath};
-use super::{covered, cutting, held, input_log, opened};
+use super::{covered, held, input_log, opened, output_snapshots};
 
 const MAX_PENDING_BYTES: u64 = 1 << 20;
 const MAX_BATCHES: usize = 16;
@@ -79,13 +79,13 @@ impl Queue {
 /// Returns once all that has been appended so far is in its file.
 pub fn await_all() {
     let begun = BEGUN.load(SeqCst);
-    // A fork has no writer, and no net.
+    // A fork has no writer, and no interception.
     if WRITTEN.load(SeqCst) < begun && upwell_interpose::is_up() && !upwell_interpose::is_in_handler() {
         AWAITED.fetch_max(begun, SeqCst);
         let _covering = held::Covering::begin();
-        cutting::without_interpreter(|| {
+        output_snapshots::without_interpreter(|| {
             while WRITTEN.load(SeqCst) < begun {
-                thread::sleep(cutting::TICK);
+                thread::sleep(output_snapshots::TICK);
             }
         });
     }
@@ -145,7 +145,7 @@ fn write_all() {
         WRITTEN.fetch_add(1, SeqCst);
         let rested_at = Instant::now() + (began.elapsed() * REST_RATIO).min(MAX_REST);
         while Instant::now() < rested_at && !is_awaited() {
-            thread::sleep(5 * cutting::TICK);
+            thread::sleep(5 * output_snapshots::TICK);
         }
     }
 }

@@ -1,4 +1,5 @@
-//! What a stand-in asks of a descriptor for its own sake. The net sees none of it, so it waits for no deferred append.
+//! What a stand-in asks of a descriptor for its own sake. Interception sees none of it, so it waits for no deferred
+//! append.
 
 use std::io;
 use std::os::fd::RawFd;

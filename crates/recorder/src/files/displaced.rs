@@ -1,6 +1,6 @@
 //! The paths that lead to other files for this work item, since another's are there: see `_worker/replay/owned.py`.
 
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;

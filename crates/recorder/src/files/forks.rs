@@ -1,6 +1,7 @@
 //! A fork has only one thread, so it would wait for ever for a lock that another held just then. It frees these.
 //!
-//! To take them all ahead of the fork would be no cure, since the net may have that wait for a cut, which needs them.
+//! To take them all ahead of the fork would be no cure, since interception may have that wait for an output snapshot,
+//! which needs them.
 
 use std::cell::UnsafeCell;
 use std::ops::Deref;

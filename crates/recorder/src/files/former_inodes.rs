@@ -23,7 +23,7 @@ fn first() -> MutexGuard<'static, BTreeMap<Identity, Identity>> {
     FIRST.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Each file's identity at the cut, and now.
+/// Each file's identity at the output snapshot, and now.
 pub fn note(rebuilt: Vec<(Identity, Identity)>) {
     let mut first = first();
     let known = Vec::from_iter(rebuilt.into_iter().map(|(then, now)| (now, first.remove(&then).unwrap_or(then))));

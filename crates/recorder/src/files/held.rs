@@ -1,4 +1,4 @@
-//! What the threads that change files and the thread that takes cuts tell each other: see
+//! What the threads that change files and the thread that takes output snapshots tell each other: see
 //! `checkpoint/image/held_files.py`.
 //!
 //! A lock dies with its holder, so a restore must know whether another has written since. Each covered change leaves a
@@ -16,8 +16,8 @@ use pyo3::prelude::*;
 use rustix::fs::fstat;
 use upwell_client::{Clock, Site};
 
-use super::cutting::{self, Outcome};
 use super::lending::Borrower;
+use super::output_snapshots::{self, Outcome};
 use super::{barrier, marks, mutexes, opened, unlogged};
 
 const MARK: &str = "user.upwell.covered";
@@ -25,11 +25,11 @@ const MAX_CHANGED: usize = 4096;
 
 /// A restored process has the same.
 pub static TOKEN: LazyLock<u64> = LazyLock::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
-/// How often the files have been listed for a cut.
+/// How often the files have been listed for an output snapshot.
 static LISTINGS: AtomicU64 = AtomicU64::new(0);
-/// From a listing until its cut has been taken: the process that took it. So a restored one finds another's here, until
-/// it has its locks again.
-static CUT_BY: AtomicU64 = AtomicU64::new(0);
+/// From a listing until its output snapshot has been taken: the process that took it. So a restored one finds another's
+/// here, until it has its locks again.
+static TAKEN_BY: AtomicU64 = AtomicU64::new(0);
 static RESTORES: AtomicU64 = AtomicU64::new(0);
 static RELEASED: AtomicI32 = AtomicI32::new(-1);
 static WAS_COVERED: AtomicBool = AtomicBool::new(false);
@@ -74,7 +74,8 @@ impl Drop for Covering {
     }
 }
 
-/// While it lasts, the file at this path may lose its name at any moment. A cut that finds it open takes it along.
+/// While it lasts, the file at this path may lose its name at any moment. An output snapshot that finds it open takes
+/// it along.
 pub struct Doomed(PathBuf);
 
 impl Doomed {
@@ -91,7 +92,7 @@ impl Drop for Doomed {
     }
 }
 
-/// If so, the new files and folders of a library's threads need no cuts.
+/// If so, the new files and folders of a library's threads need no output snapshots.
 pub fn has_saver() -> bool {
     SAVERS.load(SeqCst) > 0
 }
@@ -101,29 +102,29 @@ pub fn restores() -> u64 {
 }
 
 /// Or whether this process has been restored from one, and has yet to have its files.
-pub fn is_cut_under_way() -> bool {
-    CUT_BY.load(SeqCst) != 0
+pub fn is_output_snapshot_under_way() -> bool {
+    TAKEN_BY.load(SeqCst) != 0
 }
 
 pub fn is_unsettled() -> bool {
-    let taker = CUT_BY.load(SeqCst);
+    let taker = TAKEN_BY.load(SeqCst);
     taker != 0 && taker != this_process()
 }
 
 /// The threads of a restored process run before it has taken its locks again.
 pub fn await_locks() {
     while is_unsettled() {
-        cutting::without_interpreter(|| thread::sleep(cutting::TICK));
+        output_snapshots::without_interpreter(|| thread::sleep(output_snapshots::TICK));
     }
 }
 
-/// As [`cutting::take`], for a cut whose files are listed from now on. It does not count on the lock that is
-/// `released`.
-pub fn take_cut(released: Option<RawFd>) -> Outcome {
+/// As [`output_snapshots::take`], for an output snapshot whose files are listed from now on. It does not count on the
+/// lock that is `released`.
+pub fn take_output_snapshot(released: Option<RawFd>) -> Outcome {
     RELEASED.store(released.unwrap_or(-1), SeqCst);
     let (listings, has_read) = (LISTINGS.load(SeqCst), has_changes() && unlogged::take_read());
     let outcome = loop {
-        let outcome = cutting::take();
+        let outcome = output_snapshots::take();
         if !matches!(outcome, Outcome::Taken) || LISTINGS.load(SeqCst) != listings {
             break outcome;
         }
@@ -135,13 +136,14 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
     outcome
 }
 
-/// Ahead of a change that may show what no replay would draw again. Returns whether a cut has been saved.
+/// Ahead of a change that may show what no replay would draw again. Returns whether an output snapshot has been saved.
 pub fn cover_draw() -> bool {
     // A task has been promised that its next attempt reads its secrets afresh, so that is tried first.
     cover(!crate::nondeterminism::Nondeterminism::must_read_afresh())
 }
 
-/// The same ahead of a send. A replay is tried first while the connection is open, since a cut would find that reset.
+/// The same ahead of a send. A replay is tried first while the connection is open, since an output snapshot would find
+/// that reset.
 pub fn cover_send() {
     cover(false);
 }
@@ -151,29 +153,32 @@ pub fn cover_answer() -> bool {
     cover(true)
 }
 
-/// Returns whether a cut of this moment has been saved.
+/// Returns whether an output snapshot of this moment has been saved.
 pub fn cover(forbids_replay: bool) -> bool {
-    if cutting::is_unrecorded() || !cutting::is_possible() {
+    if output_snapshots::is_unrecorded() || !output_snapshots::is_possible() {
         return false;
     }
     let _covering = Covering::begin();
     forbids_replay.then(note_changes);
-    let outcome = cutting::without_interpreter(cutting::take);
+    let outcome = output_snapshots::without_interpreter(output_snapshots::take);
     await_locks();
     matches!(outcome, Outcome::Taken)
 }
 
 /// The same with no wait, for what it is about to be sent.
 pub fn cover_soon() {
-    if !cutting::is_unrecorded() && cutting::is_possible() && cutting::without_interpreter(cutting::begin) {
+    if !output_snapshots::is_unrecorded()
+        && output_snapshots::is_possible()
+        && output_snapshots::without_interpreter(output_snapshots::begin)
+    {
         note_changes();
-        cutting::gate().inspect(|gate| _ = gate.cover(&cutting::InSyscall, false));
+        output_snapshots::gate().inspect(|gate| _ = gate.cover(&output_snapshots::InSyscall, false));
     }
 }
 
-/// Whether the last change had its cut.
+/// Whether the last change had its output snapshot.
 pub fn was_covered() -> bool {
-    WAS_COVERED.load(SeqCst) && cutting::has_begun()
+    WAS_COVERED.load(SeqCst) && output_snapshots::has_begun()
 }
 
 pub fn end_task() {
@@ -206,7 +211,7 @@ pub fn marked(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
 pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     let (file, result) = (opened::borrow(descriptor), marked(descriptor, make));
     // No call shows when that is given up.
-    _ = cutting::gate().filter(|_| mutexes::is_any_held_here()).map(|gate| gate.wish_for_cut());
+    _ = output_snapshots::gate().filter(|_| mutexes::is_any_held_here()).map(|gate| gate.want_output_snapshot());
     if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
         (changed.len() >= MAX_CHANGED).then(|| changed.pop_first());
         changed.insert(status.st_ino);
@@ -221,13 +226,13 @@ pub struct CoveredChanges;
 #[pymethods]
 impl CoveredChanges {
     #[staticmethod]
-    fn begin_cuts_by(begin: Py<PyAny>) {
-        cutting::BEGIN.get_or_init(|| begin);
+    fn begin_output_snapshots_by(begin: Py<PyAny>) {
+        output_snapshots::BEGIN.get_or_init(|| begin);
     }
 
     #[staticmethod]
-    fn note_recovery_without_cuts(driver: &str) -> PyResult<()> {
-        _ = super::repeats::RECOVERED_WITHOUT_CUTS.set(crate::ids::parse_id(driver)?);
+    fn note_recovery_without_output_snapshots(driver: &str) -> PyResult<()> {
+        _ = super::repeats::RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS.set(crate::ids::parse_id(driver)?);
         Ok(())
     }
 
@@ -263,14 +268,14 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn has_unlogged_reads() -> bool {
-        unlogged::has_read() && cutting::is_possible()
+        unlogged::has_read() && output_snapshots::is_possible()
     }
 
     #[staticmethod]
-    fn begin_cut() -> (u64, RawFd) {
+    fn begin_output_snapshot() -> (u64, RawFd) {
         barrier::close();
         super::reservations::reserve_for_work_item();
-        CUT_BY.store(this_process(), SeqCst);
+        TAKEN_BY.store(this_process(), SeqCst);
         LISTINGS.fetch_add(1, SeqCst);
         (
             *TOKEN,
@@ -292,18 +297,18 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
-    fn end_cuts() {
-        cutting::end_task();
+    fn end_output_snapshots() {
+        output_snapshots::end_task();
         HAS_CHANGES.store(false, SeqCst);
     }
 
     #[staticmethod]
-    fn end_cut() {
+    fn end_output_snapshot() {
         if is_unsettled() {
             crate::claims::resume();
             RESTORES.fetch_add(1, SeqCst);
         }
-        CUT_BY.store(0, SeqCst);
+        TAKEN_BY.store(0, SeqCst);
         barrier::open();
     }
 

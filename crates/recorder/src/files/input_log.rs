@@ -9,8 +9,8 @@ use upwell_files::entries::{Entry, Output};
 use upwell_protocol::session::{InputStream, PutKind};
 use upwell_protocol::{CallerId, TaskId};
 
-use super::cutting::InSyscall;
-use super::{cutting, held, reservations, sessions, unlogged};
+use super::output_snapshots::InSyscall;
+use super::{held, output_snapshots, reservations, sessions, unlogged};
 
 /// What is larger goes to the object store.
 const INLINE_BYTES: usize = 32 << 10;
@@ -101,31 +101,31 @@ impl InputLog {
         if crate::nondeterminism::output_gate::prepare_logged_change(Some(&InSyscall)).is_err() {
             return false;
         }
-        if !cutting::has_begun() {
+        if !output_snapshots::has_begun() {
             return self.recorder.save(&InSyscall, true, false).is_ok();
         }
-        // A replay would repeat its covered changes, so the work item keeps to its cuts.
+        // A replay would repeat its covered changes, so the work item keeps to its output snapshots.
         let _covering = held::Covering::begin();
-        let is_saved = self.recorder.save_with_cut(&InSyscall, true, false, false).is_ok();
+        let is_saved = self.recorder.save_with_output_snapshot(&InSyscall, true, false, false).is_ok();
         held::await_locks();
         is_saved
     }
 
     /// The same for a work item that is left to its history.
     #[must_use]
-    pub fn save_without_cut(self) -> bool {
-        cutting::gate().inspect(|gate| gate.leave_behind());
+    pub fn save_without_output_snapshot(self) -> bool {
+        output_snapshots::gate().inspect(|gate| gate.leave_behind());
         self.recorder.save_input_log(&InSyscall, true, false).is_ok()
     }
 
-    /// It is saved with the next cut.
+    /// It is saved with the next output snapshot.
     pub fn send(self) {
         _ = self.recorder.save_input_log(&InSyscall, false, false);
     }
 
     /// For an entry that matters only once another change follows.
     pub fn save_by_next_change(self) {
-        if cutting::has_begun() { self.send() } else { _ = self.save() }
+        if output_snapshots::has_begun() { self.send() } else { _ = self.save() }
     }
 
     /// From now on the step fails if its calls differ from those that it had made.
@@ -184,7 +184,8 @@ impl InputLog {
     }
 }
 
-/// A library may hold the interpreter's lock as it writes, and count on that. But no cut can be taken without it.
+/// A library may hold the interpreter's lock as it writes, and count on that. But no output snapshot can be taken
+/// without it.
 /// # Safety
 /// A system call has been given this address, to fill with at least so much.
 pub unsafe fn fill(address: usize, bytes: &[u8]) {

@@ -1,5 +1,6 @@
-//! A cut needs the interpreter, which a library may keep while it waits for the very thread that is about to write.
-//! That waiting thread is then made to [lend](loans) the interpreter out. So is one that computes with it for long.
+//! An output snapshot needs the interpreter, which a library may keep while it waits for the very thread that is about
+//! to write. That waiting thread is then made to [lend](loans) the interpreter out. So is one that computes with it for
+//! long.
 
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::thread;
@@ -8,8 +9,8 @@ use libc::{FUTEX_CMD_MASK, FUTEX_PRIVATE_FLAG, FUTEX_WAIT, FUTEX_WAKE, SYS_futex
 use rustix::thread::gettid;
 use upwell_interpose::Syscall;
 
-use super::cutting;
 use super::loans::{self, Permit};
+use super::output_snapshots;
 
 /// The value of one of the C library's locks while it is waited for. That may be the allocator's, with the interpreter
 /// in the middle of anything. But the allocator's is never held for long.
@@ -17,7 +18,7 @@ const CONTENDED: u32 = 2;
 const USUAL_TICKS: usize = 500;
 const ALLOCATORS_TICKS: usize = 5000;
 
-/// Threads that are waiting for a cut.
+/// Threads that are waiting for an output snapshot.
 static BORROWERS: AtomicU32 = AtomicU32::new(0);
 /// This work item has kept the interpreter from one for a while.
 static IS_KEPT: AtomicBool = AtomicBool::new(false);
@@ -89,7 +90,7 @@ fn demand() -> bool {
 }
 
 /// For a thread that is about to wait.
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 pub fn is_due(call: &Syscall) -> bool {
     let [address, operation, value, ..] = call.arguments;
     let is_futex = call.number == SYS_futex;
@@ -103,11 +104,11 @@ pub fn is_due(call: &Syscall) -> bool {
     IS_KEPT.load(SeqCst) && (!is_lock || address == LONG_LOCK.load(SeqCst)) && BORROWERS.load(SeqCst) > 0
 }
 
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 pub fn lend() {
-    cutting::without_interpreter(|| {
+    output_snapshots::without_interpreter(|| {
         while BORROWERS.load(SeqCst) > 0 {
-            thread::sleep(cutting::TICK);
+            thread::sleep(output_snapshots::TICK);
         }
     });
 }

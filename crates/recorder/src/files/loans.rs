@@ -4,7 +4,7 @@
 //! The interpreter takes its lock under a mutex, and waits for it on a condition. Its calls of those functions come
 //! here, where any other thread is held back until the loan is over.
 
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 
 use std::cell::Cell;
 use std::ffi::{CString, c_int};
@@ -45,7 +45,8 @@ pub fn has_interpreter() -> bool {
     is_pythons_thread() && unsafe { ffi::compat::PyThreadState_GetUnchecked() == ffi::PyGILState_GetThisThreadState() }
 }
 
-/// While it lasts, its thread may borrow, since it is in a part of the engine for which a cut may have to wait.
+/// While it lasts, its thread may borrow, since it is in a part of the engine for which an output snapshot may have to
+/// wait.
 pub struct Permit(());
 
 impl Permit {
@@ -127,8 +128,8 @@ pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// For a thread that waits for a cut, and asks some ten times a second. Whether a borrower needs a lock that a thread
-/// which is held back must have, so that there can be no cut until the loan is over.
+/// For a thread that waits for an output snapshot, and asks some ten times a second. Whether a borrower needs a lock
+/// that a thread which is held back must have, so that there can be no snapshot until the loan is over.
 pub fn is_deadlocked() -> bool {
     is_any_open() && BLOCKED_BORROWERS.load(SeqCst) > 0 && LOOKS.fetch_add(1, SeqCst) >= LOOKS_FOR_DEADLOCK
 }
@@ -141,7 +142,7 @@ fn may_borrow() -> bool {
     PERMITS.get() > 0 || has_borrowers_name()
 }
 
-/// A fork has no net, and no lender.
+/// A fork has no interception, and no lender.
 pub fn is_any_open() -> bool {
     LOANS.load(SeqCst) > 0 && upwell_interpose::is_up()
 }

@@ -11,7 +11,7 @@ use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor};
 use super::reservations::{self, Finding, Lock, Scope};
-use super::{cutting, opened, predecessors};
+use super::{opened, output_snapshots, predecessors};
 
 /// With whether it asks for an exclusive lock.
 fn scope_of((number, [kind, start, length]): Request, descriptor: RawFd) -> (Scope, bool) {
@@ -47,7 +47,7 @@ pub fn handle_result(call: &Syscall, result: i64, session: Option<u64>) -> i64 {
     let (request, descriptor) = (calls::request_of(call), call.arguments[0] as RawFd);
     let (scope, is_exclusive) = scope_of(request, descriptor);
     let is_whole = matches!(scope, Scope::File | Scope::Bytes { start: 0, end: u64::MAX });
-    let is_followed = is_whole && cutting::gate().is_some();
+    let is_followed = is_whole && output_snapshots::gate().is_some();
     let is_refused = is_followed && [EWOULDBLOCK, EACCES].contains(&(-result as c_int));
     if result != 0 && !(is_refused && predecessors::outwait(descriptor, || calls::perform(call) == 0)) {
         return result;
@@ -70,13 +70,13 @@ fn handle_taken(call: &Syscall, session: Option<u64>) -> i64 {
             Finding::Yielded { is_held: true } if !waits => return -i64::from(EWOULDBLOCK),
             Finding::Yielded { .. } => {}
         }
-        let take = || cutting::without_interpreter(|| calls::perform(call));
+        let take = || output_snapshots::without_interpreter(|| calls::perform(call));
         if let Some(error @ ..0) = std::iter::repeat_with(take).find(|result| *result != -i64::from(EINTR)) {
             reservations::handle_refusal();
             return error;
         }
     }
-    session.filter(|_| cutting::gate().is_some()).inspect(|session| note(request, descriptor, *session));
+    session.filter(|_| output_snapshots::gate().is_some()).inspect(|session| note(request, descriptor, *session));
     0
 }
 

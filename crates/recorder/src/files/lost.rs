@@ -1,7 +1,7 @@
 //! Keeps native code from taking a folder that a recovery has made for the lost one: see
 //! `_worker/replay/lost_folders.py`. It may take any error for an absent file, so the step itself fails.
 
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

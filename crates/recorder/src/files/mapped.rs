@@ -20,7 +20,7 @@ struct ReadMap {
     path: PathBuf,
     /// The file's device and inode.
     identity: (u64, u64),
-    /// Cuts have yet to be begun for it.
+    /// Output snapshots have yet to be begun for it.
     is_due: bool,
     /// By the work item itself.
     is_changed: bool,
@@ -44,7 +44,7 @@ fn identity_of(path: &Path) -> Option<(u64, u64)> {
     path.metadata().ok().filter(|it| it.is_file()).map(|it| (it.dev(), it.ino()))
 }
 
-/// Unless it `is_due`, it calls for cuts only once the work item changes the file.
+/// Unless it `is_due`, it calls for output snapshots only once the work item changes the file.
 pub fn note_read_map(path: PathBuf, is_due: bool) -> Option<()> {
     let (identity, mut maps) = (identity_of(&path)?, READ_MAPS.lock());
     maps.retain(|it| it.identity != identity);
@@ -54,7 +54,7 @@ pub fn note_read_map(path: PathBuf, is_due: bool) -> Option<()> {
     Some(())
 }
 
-#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 pub fn has_read_maps() -> bool {
     HAS_READ_MAPS.load(SeqCst) && !upwell_interpose::is_in_handler()
 }
@@ -70,7 +70,7 @@ pub fn has_changed() -> bool {
     is_any_still_mapped(|it| it.is_changed)
 }
 
-/// Ahead of a change to this file. If it is mapped, a cut goes ahead of the next save.
+/// Ahead of a change to this file. If it is mapped, an output snapshot goes ahead of the next save.
 pub fn note_change(path: &Path) -> Option<()> {
     let identity = HAS_READ_MAPS.load(SeqCst).then(|| upwell_interpose::exempt(|| identity_of(path)))??;
     is_any_still_mapped(|it| it.identity == identity).then(unlogged::note_read)?;
@@ -87,7 +87,7 @@ fn is_any_still_mapped(is_meant: impl Fn(&ReadMap) -> bool) -> bool {
     }
 }
 
-/// Cuts have been begun, or the work item can have none.
+/// Output snapshots have been begun, or the work item can have none.
 pub fn forget_unrecorded() {
     if HAS_READ_MAPS.load(SeqCst) {
         READ_MAPS.lock().iter_mut().for_each(|it| it.is_due = false);

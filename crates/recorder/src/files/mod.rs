@@ -10,7 +10,6 @@ mod child_changes;
 pub mod children;
 #[cfg(target_arch = "x86_64")]
 mod covered;
-pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
 pub mod descriptors;
@@ -37,6 +36,7 @@ pub mod notes;
 #[cfg(target_arch = "x86_64")]
 mod observer;
 mod opened;
+pub mod output_snapshots;
 #[cfg(target_arch = "x86_64")]
 mod predecessors;
 #[cfg_attr(not(target_arch = "x86_64"), path = "protected/unsupported.rs")]
@@ -58,7 +58,7 @@ mod transactions;
 mod unlogged;
 pub mod watched;
 
-/// No other processor has the net.
+/// No other processor has interception.
 #[cfg(not(target_arch = "x86_64"))]
 mod native {
     pub fn end_task() {}
@@ -79,7 +79,8 @@ mod read_back {
 #[cfg(not(target_arch = "x86_64"))]
 mod repeats {
     pub fn warn_running_steps(_: String) {}
-    pub static RECOVERED_WITHOUT_CUTS: std::sync::OnceLock<upwell_protocol::CallerId> = std::sync::OnceLock::new();
+    pub static RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS: std::sync::OnceLock<upwell_protocol::CallerId> =
+        std::sync::OnceLock::new();
     pub fn handle_image() {}
     pub fn cover_or_note(_path: &super::Path) {}
 }
@@ -214,7 +215,7 @@ pub fn await_appends_for_output() {
     await_own_appends();
 }
 
-/// The engine's own requests do not wait, since the appends' cut may be waiting for those.
+/// The engine's own requests do not wait, since the appends' output snapshot may be waiting for those.
 pub fn await_own_appends() {
     if !upwell_interpose::is_claimed() {
         deferred::await_all();
@@ -298,7 +299,7 @@ impl OwnFiles {
         crate::inputs::append_runs::end_task();
         notes::take();
         native::end_task();
-        cutting::end_task();
+        output_snapshots::end_task();
         crate::nondeterminism::output_gate::take_draw();
         held::end_task();
         former_inodes::end_task();

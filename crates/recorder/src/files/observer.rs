@@ -1,6 +1,6 @@
-//! Is shown each of a worker's system calls on files, if the net is up.
+//! Is shown each of a worker's system calls on files, if interception is up.
 
-use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
+use upwell_interpose::{Effect, Exemption, Observer, Syscall, Verdict, set_exemption};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
@@ -85,15 +85,15 @@ fn await_nodes_appends(call: &Syscall, is_stand_ins: bool) {
 }
 
 fn is_stand_ins(call: &Syscall) -> bool {
-    let excuse = set_excuse(Excuse::None);
-    set_excuse(excuse);
-    call.is_claimed || excuse != Excuse::None
+    let exemption = set_exemption(Exemption::None);
+    set_exemption(exemption);
+    call.is_claimed || exemption != Exemption::None
 }
 
-/// For a look at a file. A process that went on from a cut between that and an unrecorded change would make the change
-/// again, though it is meant only for a file that is missing.
+/// For a look at a file. A process that went on from an output snapshot between that and an unrecorded change would
+/// make the change again, though it is meant only for a file that is missing.
 fn pass_gate_early(call: &Syscall) {
-    if !call.is_claimed && super::cutting::is_unrecorded() && super::cutting::has_begun() {
+    if !call.is_claimed && super::output_snapshots::is_unrecorded() && super::output_snapshots::has_begun() {
         crate::nondeterminism::output_gate::hold(call, upwell_interpose::Output::Lasting);
     }
 }
@@ -117,7 +117,8 @@ fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     if released.is_empty() { result } else { Some(reservations::end_release(&released, give_up)) }
 }
 
-/// A writable one is saved as it is stored to. Cuts would have to carry a large file of the work item's own.
+/// A writable one is saved as it is stored to. Output snapshots would have to carry a large file of the work item's
+/// own.
 fn note_map(call: &Syscall) -> Option<()> {
     let descriptor = call.arguments[4] as i32;
     let is_read = call.number == libc::SYS_mmap && !call.is_claimed && call.effect() == Effect::Input;

@@ -11,7 +11,7 @@ use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use rustix::process::{Pid, test_kill_process};
 use upwell_client::Site;
 
-use super::{cutting, held, opened, reservations};
+use super::{held, opened, output_snapshots, reservations};
 
 const HOLDER: &str = "user.upwell.holder";
 const TICK: Duration = Duration::from_millis(50);
@@ -55,7 +55,7 @@ pub fn outwait(descriptor: RawFd, try_again: impl Fn() -> bool) -> bool {
     };
     while let Some(holder) = holder_of(descriptor).filter(|it| it[0] == own[0] && *it != own) {
         let (_covering, was_alive) = (held::Covering::begin(), may_be_alive(holder));
-        was_alive.then(|| cutting::without_interpreter(|| thread::sleep(TICK)));
+        was_alive.then(|| output_snapshots::without_interpreter(|| thread::sleep(TICK)));
         match try_again() {
             false if was_alive => {}
             is_taken => return is_taken,

@@ -1,8 +1,10 @@
-//! A write to a file that was begun afresh waits for no cut, since it may as well be made twice. That is not so once a cut
-//! holds the file open and the library has read it back: restored from there, it would read its own later writes.
+//! A write to a file that was begun afresh waits for no output snapshot, since it may as well be made twice. That is
+//! not so once a snapshot holds the file open and the library has read it back: restored from there, it would read its
+//! own later writes.
 //!
-//! The same goes, with no cut, for a file that Python has opened for both reading and writing, and has given to native
-//! code. A replay does not begin that afresh, unless an attribute says that it has had such a write with no cut.
+//! The same goes, with no snapshot, for a file that Python has opened for both reading and writing, and has given to
+//! native code. A replay does not begin that afresh, unless an attribute says that it has had such a write with no
+//! snapshot.
 
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
@@ -12,12 +14,12 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
-use super::{cutting, held, opened, repeats, unlogged};
+use super::{held, opened, output_snapshots, repeats, unlogged};
 
 const UPDATED: &str = "user.upwell.updated";
 
-/// The inodes of the files that the last cut has open for writing, each with whether it has been read since.
-/// Its holder never allocates, since the C library may read with the allocator's lock held.
+/// The inodes of the files that the last output snapshot has open for writing, each with whether it has been read
+/// since. Its holder never allocates, since the C library may read with the allocator's lock held.
 static HELD: Mutex<Vec<(u64, bool)>> = Mutex::new(Vec::new());
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
@@ -29,7 +31,7 @@ pub fn watch(inodes: Vec<u64>) {
     if HAS_ANY.swap(!inodes.is_empty(), SeqCst) || !inodes.is_empty() {
         let mut files = Vec::from_iter(inodes.into_iter().map(|inode| (inode, false)));
         let mut held = held_files();
-        // This cut may come to nothing.
+        // This output snapshot may come to nothing.
         files.iter_mut().for_each(|(inode, is_read)| *is_read = held.contains(&(*inode, true)));
         std::mem::swap(&mut *held, &mut files);
     }
@@ -53,7 +55,7 @@ fn is_updated_by_python(descriptor: RawFd) -> bool {
 
 fn cover_update(descriptor: RawFd) -> Option<()> {
     unlogged::cover_reads();
-    (unlogged::has_read() && cutting::gate().is_some() && !cutting::is_unrecorded()).then_some(())?;
+    (unlogged::has_read() && output_snapshots::gate().is_some() && !output_snapshots::is_unrecorded()).then_some(())?;
     let path = std::fs::read_link(opened::link_to(descriptor)).ok().filter(|it| it.is_file())?;
     _ = rustix::fs::fsetxattr(opened::borrow(descriptor), UPDATED, b"", rustix::fs::XattrFlags::CREATE);
     repeats::save(&repeats::note_change(&path, repeats::WriteMode::Tolerable)).then_some(())

@@ -1,5 +1,5 @@
 //! Notices that a replay is about to make a change again which no input log has. That takes a work item that could have
-//! no cut ahead of it, or whose last cut was of no use.
+//! no output snapshot ahead of it, or whose last snapshot was of no use.
 //!
 //! A step's input log names each file that has had such a change. A later attempt fails before it changes one of those
 //! by what is in it now. So does one whose logged changes rested on a file that it can no longer read as it was.
@@ -38,9 +38,9 @@ struct Files {
 }
 
 static STEPS: Mutex<BTreeMap<TaskId, Files>> = Mutex::new(BTreeMap::new());
-/// The driver, if this is an actor that has been recovered and can have no cuts. Its threads may have changed files between
-/// its calls, where no input log would name them.
-pub static RECOVERED_WITHOUT_CUTS: OnceLock<CallerId> = OnceLock::new();
+/// The driver, if this is an actor that has been recovered and can have no output snapshots. Its threads may have
+/// changed files between its calls, where no input log would name them.
+pub static RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS: OnceLock<CallerId> = OnceLock::new();
 
 fn steps() -> MutexGuard<'static, BTreeMap<TaskId, Files>> {
     STEPS.lock().unwrap_or_else(PoisonError::into_inner)
@@ -124,7 +124,7 @@ pub fn warn_running_steps(text: String) {
 }
 
 fn warn_of_repeat(driver: CallerId, path: &Path) {
-    let text = "A task or actor was recovered after a failure, with no cut of its latest changes to";
+    let text = "A task or actor was recovered after a failure, with no output snapshot of its latest changes to";
     warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));
 }
 
@@ -143,7 +143,7 @@ pub fn refuse_stores(path: &Path, storers: &str) {
     }
 }
 
-/// Ahead of a change to the file at this path. Returns the input logs that must be saved, if no cut is.
+/// Ahead of a change to the file at this path. Returns the input logs that must be saved, if no output snapshot is.
 pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
     let place @ Place { file, .. } = sessions::place_of(path);
     let may_be_unnamed = || match write_mode {
@@ -151,7 +151,7 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
         WriteMode::InPlace => InputLog::of_this_thread().is_none(),
         WriteMode::Afresh => false,
     };
-    if let Some(driver) = RECOVERED_WITHOUT_CUTS.get().filter(|_| may_be_unnamed()) {
+    if let Some(driver) = RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS.get().filter(|_| may_be_unnamed()) {
         static WARNED: Mutex<BTreeSet<Identity>> = Mutex::new(BTreeSet::new());
         let is_first = WARNED.lock().unwrap_or_else(PoisonError::into_inner).insert(file);
         is_first.then(|| warn_of_repeat(*driver, path));
@@ -166,7 +166,8 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
         drop(steps);
         let is_tolerable = write_mode == WriteMode::Tolerable;
         input_log.as_input_stream(CHANGED, || {
-            let reason = || format!("it came to changes to {} that it had made before, with no cut", path.display());
+            let reason =
+                || format!("it came to changes to {} that it had made before, with no output snapshot", path.display());
             if is_repeat {
                 input_log.refuse(reason());
                 match is_tolerable {
@@ -192,7 +193,7 @@ pub fn cover_or_note(path: &Path) {
 
 /// Returns whether they are saved. If not, this attempt must change nothing.
 pub fn save(input_logs: &[InputLog]) -> bool {
-    input_logs
-        .iter()
-        .all(|input_log| input_log.as_input_stream(CHANGED, || input_log.save_without_cut()).unwrap_or(true))
+    input_logs.iter().all(|input_log| {
+        input_log.as_input_stream(CHANGED, || input_log.save_without_output_snapshot()).unwrap_or(true)
+    })
 }

@@ -18,7 +18,7 @@ use upwell_client::{Plain, Recorder, Worker};
 use upwell_protocol::ObjectId;
 
 use super::input_log::InputLog;
-use super::{cutting, held, opened, repeats, sessions};
+use super::{held, opened, output_snapshots, repeats, sessions};
 
 const PREFIX: &str = "user.upwell.lock.";
 const MAX_NAMES_BYTES: usize = 64 << 10;
@@ -134,7 +134,7 @@ pub struct Lock {
     pub scope: Scope,
     session: u64,
     reservation: Option<Reservation>,
-    /// A cut or an image has been taken since it was locked.
+    /// An output snapshot or an image has been taken since it was locked.
     is_captured: bool,
     is_being_released: bool,
 }
@@ -180,7 +180,7 @@ pub fn add(descriptor: RawFd, scope: Scope, session: u64) {
     }
     HAS_LOCKS.store(true, SeqCst);
     drop(locks);
-    held::is_cut_under_way().then(reserve_for_work_item);
+    held::is_output_snapshot_under_way().then(reserve_for_work_item);
 }
 
 /// Ahead of a save of the calling thread's input log. An actor's call may never be run again, so these end with that.
@@ -191,7 +191,7 @@ pub fn reserve_for_step() {
     }
 }
 
-/// Ahead of a cut or an image.
+/// Ahead of an output snapshot or an image.
 pub fn reserve_for_work_item() {
     has_locks()
         .then(own_work_item)
@@ -209,14 +209,14 @@ fn reserve(until: ObjectId, is_due: impl Fn(&mut Lock) -> bool) {
     }
 }
 
-/// They stay reserved until [`end_release`], by when neither the log nor a cut may count on them.
+/// They stay reserved until [`end_release`], by when neither the log nor an output snapshot may count on them.
 pub fn begin_release(is_released: impl Fn(&Lock) -> bool) -> Vec<Lock> {
     let mut locks = locks();
     let released = locks.iter_mut().filter(|it| !it.is_being_released && is_released(it));
     released.map(|it| (it.is_being_released = true, *it).1).collect()
 }
 
-/// No cut is begun until `give_up` has returned.
+/// No output snapshot is begun until `give_up` has returned.
 pub fn end_release<T>(released: &[Lock], give_up: impl FnOnce() -> T) -> T {
     let mut locks = locks();
     locks.retain(|it| !released.iter().any(|lock| lock.number == it.number));
@@ -236,7 +236,7 @@ pub fn being_released() -> Option<RawFd> {
     locks.iter().filter(|it| !matches!(it.scope, Scope::Mutex { .. })).map(|it| it.descriptor).find(|it| !is_kept(*it))
 }
 
-/// Whether the last lock by this descriptor is being given up that a cut or an image counts on.
+/// Whether the last lock by this descriptor is being given up that an output snapshot or an image counts on.
 pub fn is_last_release(descriptor: RawFd) -> bool {
     has_locks() && {
         let locks = locks();
@@ -330,9 +330,9 @@ fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) -> Op
     let (began, is_gone) = (Instant::now(), || Reservation::read(descriptor, scope) != Some(reservation));
     let _covering = held::Covering::begin();
     Recorder::note_unrecorded();
-    let has_ended = cutting::without_interpreter(|| {
+    let has_ended = output_snapshots::without_interpreter(|| {
         while !is_gone() && began.elapsed() < QUIET_WAIT {
-            thread::sleep(5 * cutting::TICK);
+            thread::sleep(5 * output_snapshots::TICK);
         }
         let gives_up = || is_gone() || began.elapsed() > ROUND;
         // A question that fails, as when this worker's own node has died, says nothing of the holder.

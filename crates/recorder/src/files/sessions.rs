@@ -21,7 +21,7 @@ use super::append_marks::Begun;
 use super::calls::{self, ByDescriptor};
 use super::input_log::{InputLog, fill};
 use super::opened::{borrow, stamp_at};
-use super::{barrier, cutting, held, locks, marks, reservations};
+use super::{barrier, held, locks, marks, output_snapshots, reservations};
 
 /// The mark of a session's latest change, whose outcome is saved only with the next.
 const LAST_CHANGE: &str = "user.upwell.last_change";
@@ -359,8 +359,9 @@ impl Session {
                         marks::around(self.descriptor, LAST_CHANGE, self.token, make)
                     }
                 };
-                let result =
-                    barrier::pass(|| if cutting::has_begun() { held::change(self.descriptor, make) } else { make() });
+                let result = barrier::pass(|| {
+                    if output_snapshots::has_begun() { held::change(self.descriptor, make) } else { make() }
+                });
                 let result = self.sync().unwrap_or(result);
                 self.has_changed = true;
                 self.log(request, Outcome { result, ..Outcome::default() });

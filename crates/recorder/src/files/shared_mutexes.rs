@@ -15,7 +15,7 @@ use libc::{EOWNERDEAD, pthread_mutex_t};
 use upwell_interpose::exempt;
 
 use super::reservations::{self, Finding, Scope};
-use super::{cutting, held, mutexes, opened};
+use super::{held, mutexes, opened, output_snapshots};
 
 /// In glibc's mutex, in bytes.
 const OWNER_OFFSET: usize = 8;
@@ -58,7 +58,7 @@ pub fn forget_table(descriptor: RawFd) {
     }
 }
 
-/// A fork has no net, and is not followed.
+/// A fork has no interception, and is not followed.
 fn place_of(mutex: *mut pthread_mutex_t) -> Option<(RawFd, Scope)> {
     (HAS_TABLES.load(SeqCst) && upwell_interpose::is_up() && !upwell_interpose::is_in_handler()).then_some(())?;
     let Tables { descriptors, places } = &mut *tables();
@@ -137,12 +137,15 @@ unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, tak
     }
 }
 
-/// A cut finds out by itself which mutexes are held, so this one follows the call.
+/// An output snapshot finds out by itself which mutexes are held, so this one follows the call.
 fn unlock(descriptor: RawFd, scope: Scope, give_up: impl Fn() -> c_int) -> c_int {
     exempt(held::await_locks);
     let released = reservations::begin_release(|it| (it.descriptor, it.scope) == (descriptor, scope));
     let result = as_owner(give_up);
-    if released.iter().any(reservations::Lock::is_reserved) && cutting::has_begun() && !upwell_interpose::is_claimed() {
+    if released.iter().any(reservations::Lock::is_reserved)
+        && output_snapshots::has_begun()
+        && !upwell_interpose::is_claimed()
+    {
         exempt(|| super::covered::cover_release(None));
     }
     reservations::end_release(&released, || result)

@@ -1,7 +1,7 @@
 //! Files that native code reads, or writes afresh, with no input log to follow it.
 //!
-//! A replay would read such a file as it is by then, and the work item's own next change may be to that very file. So a
-//! cut goes ahead of that change, even if it is logged or may as well be made twice.
+//! A replay would read such a file as it is by then, and the work item's own next change may be to that very file. So
+//! an output snapshot goes ahead of that change, even if it is logged or may as well be made twice.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -14,11 +14,12 @@ use upwell_interpose::Syscall;
 
 use super::calls::{self, PathArgument};
 use super::repeats::{self, WriteMode};
-use super::{barrier, cutting, held, native, opened, sessions};
+use super::{barrier, held, native, opened, output_snapshots, sessions};
 
-/// There has been a read that neither a cut nor an image is sure to hold.
+/// There has been a read that neither an output snapshot nor an image is sure to hold.
 static HAS_READ: AtomicBool = AtomicBool::new(false);
-/// The descriptors that are being written afresh. A cut goes ahead of closing one, since others may write there next.
+/// The descriptors that are being written afresh. An output snapshot goes ahead of closing one, since others may write
+/// there next.
 static AUTHORS: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
 
 fn authors() -> MutexGuard<'static, BTreeSet<RawFd>> {
@@ -50,7 +51,7 @@ pub fn end_task() {
     take_read();
 }
 
-/// Ahead of a change that would have no cut otherwise.
+/// Ahead of a change that would have no output snapshot otherwise.
 pub fn cover_reads() {
     if !upwell_interpose::is_in_handler() && take_read() && !held::cover_draw() {
         note_read();
@@ -91,8 +92,8 @@ pub fn handle_status(path: &Path) -> Option<i64> {
 
 /// The result, unless the call is to be made as any other is.
 pub fn open(call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
-    let is_followed = !upwell_interpose::is_in_handler() && !cutting::is_unrecorded() && !held::has_saver();
-    (is_followed && native::is_for_input_log(path) && cutting::gate().is_some()).then_some(())?;
+    let is_followed = !upwell_interpose::is_in_handler() && !output_snapshots::is_unrecorded() && !held::has_saver();
+    (is_followed && native::is_for_input_log(path) && output_snapshots::gate().is_some()).then_some(())?;
     if flags & libc::O_TRUNC == 0 || fs::metadata(path).is_ok_and(|it| !it.is_file()) {
         (flags & libc::O_ACCMODE != libc::O_WRONLY).then(|| note_file(path, flags & libc::O_ACCMODE == libc::O_RDWR));
         return None;

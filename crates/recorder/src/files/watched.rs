@@ -1,5 +1,5 @@
-//! A work item that watches a folder by `inotify` would see a write of its own there being made again. So each has a
-//! cut ahead of it, which names the file.
+//! A work item that watches a folder by `inotify` would see a write of its own there being made again. So each has an
+//! output snapshot ahead of it, which names the file.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -30,7 +30,7 @@ pub fn cover(path: &Path) {
     }
 }
 
-/// For each call that the net has caught.
+/// For each call that interception has caught.
 #[cfg(target_arch = "x86_64")]
 pub fn follow(call: &upwell_interpose::Syscall) {
     use super::calls::{self, ByPath};

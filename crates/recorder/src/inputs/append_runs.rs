@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client::{Entry, Handed, Handover, Recorder, Site, identify, pickle_opcodes as op};
-use upwell_interpose::{Excuse, exempt};
+use upwell_interpose::{Exemption, exempt};
 use upwell_protocol::TaskId;
 use upwell_protocol::appends::FileId;
 use upwell_protocol::session::InputStream;
@@ -23,7 +23,7 @@ use upwell_protocol::session::InputStream;
 use super::{StepInputStream, recorder};
 use crate::files::{self, descriptors};
 use crate::host::{Interpreter, OrRaise};
-use crate::nondeterminism::{Nondeterminism, excuses, output_gate, races::Races};
+use crate::nondeterminism::{Nondeterminism, exemptions, output_gate, races::Races};
 use crate::simple::{HEADER, write_int};
 use crate::vectorcall::Arguments;
 
@@ -301,5 +301,5 @@ pub fn write(py: Python, arguments: Arguments) -> PyResult<Option<usize>> {
     let run = descriptor.and_then(|it| Some(PERMITTED.lock().get(&it)?.bind(py).clone()));
     let (Some(run), Ok(data)) = (run, data.cast_exact::<PyBytes>()) else { return Ok(None) };
     let data = data.as_bytes();
-    Ok(excuses::with(Excuse::All, || AppendRun::append(&run, data))?.then_some(data.len()))
+    Ok(exemptions::with(Exemption::All, || AppendRun::append(&run, data))?.then_some(data.len()))
 }

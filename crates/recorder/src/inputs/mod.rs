@@ -253,7 +253,7 @@ impl Recorder {
             crate::nondeterminism::output_gate::prepare_logged_change(host.as_ref()).or_raise()?;
         }
         recorder()
-            .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))
+            .map_or(Ok(()), |it| it.save_with_output_snapshot(&Interpreter::new(py), waits, has_marker, follows_up))
             .or_raise()
     }
 

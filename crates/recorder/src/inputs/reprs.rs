@@ -7,12 +7,12 @@ use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
-use upwell_interpose::Excuse;
+use upwell_interpose::Exemption;
 use upwell_protocol::{Map, Set};
 
 use super::identities::{block_of, site_of_object, watch_block};
 use super::recorder;
-use crate::nondeterminism::excuses;
+use crate::nondeterminism::exemptions;
 
 const ALIGNMENT_BYTES: usize = 16;
 
@@ -70,7 +70,7 @@ unsafe fn repr(object: *mut ffi::PyObject, original: &OnceLock<ffi::reprfunc>) -
         if !frees.iter().any(|it| (*class).tp_free.map(|own| own as usize) == Some(*it as usize)) {
             return spell();
         }
-        let (py, text) = (Python::assume_attached(), excuses::with(Excuse::Inputs, spell));
+        let (py, text) = (Python::assume_attached(), exemptions::with(Exemption::Inputs, spell));
         if text.is_null() {
             return text;
         }

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{IntoPyObjectExt, intern, prelude::*};
-use upwell_client::{stint, tally};
-use upwell_interpose::Excuse;
+use upwell_client::{span, tally};
+use upwell_interpose::Exemption;
 
-use crate::nondeterminism::excuses;
+use crate::nondeterminism::exemptions;
 use crate::vectorcall::{Arguments, Callee, Slot};
 
 /// That of a generator whose draws cannot be intercepted. It is claimed whenever its thread comes back from the engine.
@@ -37,14 +37,14 @@ impl GeneratorGuard {
 
     fn ensure(&self, py: Python) -> PyResult<()> {
         // Another thread may get in while the claim returns.
-        while self.claimed_in.load(Relaxed) != stint::current() {
+        while self.claimed_in.load(Relaxed) != span::current() {
             self.claim.call0(py)?;
         }
         Ok(())
     }
 
     fn mark(&self) {
-        self.claimed_in.store(stint::current(), Relaxed);
+        self.claimed_in.store(span::current(), Relaxed);
     }
 
     fn unmark(&self) {
@@ -78,9 +78,9 @@ pub struct Shim {
 impl Shim {
     #[inline]
     fn around<T>(&self, call: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-        excuses::with(Excuse::Inputs, || {
+        exemptions::with(Exemption::Inputs, || {
             if let Some(guard) = self.guard.as_ref().map(Py::get)
-                && guard.claimed_in.load(Relaxed) != stint::count_input()
+                && guard.claimed_in.load(Relaxed) != span::count_input()
             {
                 Python::attach(|py| guard.ensure(py))?;
             }

@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 use parking_lot::Mutex;
 use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use pyo3::{ffi, intern, prelude::*};
-use upwell_client::{Recorder, Site, TaskContext, stint};
+use upwell_client::{Recorder, Site, TaskContext, span};
 use upwell_interpose::exempt;
 use upwell_protocol::session::Warning;
 use upwell_protocol::{Map, Set, TaskId};
@@ -34,7 +34,7 @@ type ByStep = Map<Option<TaskId>, Value>;
 /// What earlier attempts read, by name, where this process has something else.
 static FORMER: LazyLock<Mutex<Map<Vec<u8>, ByStep>>> = LazyLock::new(Mutex::default);
 static SET_BY_PROGRAM: LazyLock<Mutex<Set<Vec<u8>>>> = LazyLock::new(Mutex::default);
-/// The names that the program has looked up in the latest stint to do so, and of which it was shown the present values.
+/// The names that the program has looked up in the latest span to do so, and of which it was shown the present values.
 /// To look one up again is no news.
 static SETTLED: LazyLock<Mutex<(u64, Set<Vec<u8>>)>> = LazyLock::new(Mutex::default);
 
@@ -104,8 +104,8 @@ unsafe extern "C" fn look_up(table: *mut ffi::PyObject, name: *mut ffi::PyObject
     // SAFETY: Python calls a slot with its lock held, and with living objects.
     let [table, name] = [table, name].map(|it| unsafe { Bound::from_borrowed_ptr(Python::assume_attached(), it) });
     let py = table.py();
-    let is_settled = |(stint, names): &(u64, Set<Vec<u8>>)| {
-        *stint == stint::current() && name.cast_exact::<PyBytes>().is_ok_and(|it| names.contains(it.as_bytes()))
+    let is_settled = |(span, names): &(u64, Set<Vec<u8>>)| {
+        *span == span::current() && name.cast_exact::<PyBytes>().is_ok_and(|it| names.contains(it.as_bytes()))
     };
     if SETTLED.try_lock().is_some_and(|it| is_settled(&it)) {
         // SAFETY: a dict has that slot, and the table is one.
@@ -141,7 +141,7 @@ impl Variables {
     #[staticmethod]
     fn settle(name: &[u8]) {
         let Some(mut settled) = SETTLED.try_lock() else { return };
-        if std::mem::replace(&mut settled.0, stint::current()) != stint::current() {
+        if std::mem::replace(&mut settled.0, span::current()) != span::current() {
             settled.1.clear();
         }
         settled.1.insert(name.into());

@@ -1,6 +1,7 @@
 //! Waits for a restored child by the ID that it had, and tells of its end by that too.
 //!
-//! These take the places of the C library's functions from the start, since a thread may be waiting in one at a cut.
+//! These take the places of the C library's functions from the start, since a thread may be waiting in one at an output
+//! snapshot.
 
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
@@ -9,12 +10,12 @@ use std::{io, iter, mem, ptr};
 use libc::{id_t, idtype_t, pid_t, rusage, siginfo_t};
 use upwell_snapshot::ids;
 
-/// The real ones. The engine's own imports would hide the calls from the net.
+/// The real ones. The engine's own imports would hide the calls from interception.
 pub static WAIT4: AtomicUsize = AtomicUsize::new(0);
 pub static WAITID: AtomicUsize = AtomicUsize::new(0);
 
-/// The children that the last cut has left out. A restored process is told that they have been killed, since Python
-/// takes one that is missing for a success. A wait may be made in a signal's handler, so this has no lock.
+/// The children that the last output snapshot has left out. A restored process is told that they have been killed,
+/// since Python takes one that is missing for a success. A wait may be made in a signal's handler, so this has no lock.
 static LEFT: [AtomicI32; MAX_LEFT] = [const { AtomicI32::new(0) }; MAX_LEFT];
 const MAX_LEFT: usize = 4096;
 

@@ -180,7 +180,7 @@ fn is_pythons_thread() -> bool {
     !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }
 
-/// For a call that the net has caught, however it was made.
+/// For a call that interception has caught, however it was made.
 pub fn rewrite(call: &mut Syscall, buffer: &mut [u8]) {
     crate::restored_threads::wait_unless_in_python();
     #[cfg(target_arch = "x86_64")]

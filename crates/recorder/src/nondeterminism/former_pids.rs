@@ -67,7 +67,7 @@ pub fn translate_path(argument: &mut usize) -> Option<()> {
     PATH.with(|buffer| translate_into(path, &mut buffer.try_borrow_mut().ok()?[..], argument))
 }
 
-/// The same for a call that the net has caught.
+/// The same for a call that interception has caught.
 pub fn translate(call: &mut Syscall, buffer: &mut [u8]) -> Option<()> {
     (COUNT.load(Relaxed) > 0).then_some(())?;
     // A restored child may have had the ID that this process has now, which only a `kill` is likely to mean it by.
@@ -91,8 +91,8 @@ pub fn translate(call: &mut Syscall, buffer: &mut [u8]) -> Option<()> {
 fn translate_event(argument: &mut usize, buffer: &mut [u8]) -> Option<()> {
     let event = &mut buffer[..size_of::<libc::sigevent>()];
     (upwell_interpose::read_memory(*argument, event) == event.len()).then_some(())?;
-    let [_, _, _, manner, thread, ..] = event.as_chunks_mut().0 else { return None };
-    (i32::from_ne_bytes(*manner) == libc::SIGEV_THREAD_ID).then_some(())?;
+    let [_, _, _, notify, thread, ..] = event.as_chunks_mut().0 else { return None };
+    (i32::from_ne_bytes(*notify) == libc::SIGEV_THREAD_ID).then_some(())?;
     *thread = present(u32::from_ne_bytes(*thread))?.to_ne_bytes();
     *argument = event.as_ptr().expose_provenance();
     Some(())

@@ -6,15 +6,15 @@ mod addresses;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod child_waits;
 mod draws;
-pub mod excuses;
+pub mod exemptions;
 mod flags;
 pub mod former_pids;
 pub mod guard;
 mod ids;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod instructions;
+mod interception;
 mod kept_ids;
-mod net;
 pub mod output_gate;
 mod pipes;
 pub mod races;
@@ -40,7 +40,7 @@ use upwell_client::Outgoing;
 use upwell_protocol::Digest;
 
 use self::addresses::Address;
-pub use self::net::admit_signals;
+pub use self::interception::admit_signals;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
 use crate::source::Source;
@@ -63,8 +63,8 @@ static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 thread_local! {
     static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
-    /// Its calls are no outputs of the work item's. If they waited for appends, those would wait for a cut, and that
-    /// for its image.
+    /// Its calls are no outputs of the work item's. If they waited for appends, those would wait for an output
+    /// snapshot, and that for its image.
     static WRITES_IMAGE: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -168,18 +168,18 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn prepare_net(installed: Vec<OsString>) -> std::io::Result<()> {
-        net::prepare(&installed)
+    fn prepare_interception(installed: Vec<OsString>) -> std::io::Result<()> {
+        interception::prepare(&installed)
     }
 
     #[staticmethod]
-    fn start_net() {
-        net::start();
+    fn start_interception() {
+        interception::start();
     }
 
     #[staticmethod]
     fn postpone_handlers(signal: i32) {
-        net::postpone_handlers(signal);
+        interception::postpone_handlers(signal);
     }
 
     #[staticmethod]
@@ -194,8 +194,8 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn after_threads(listener: Py<PyAny>) {
-        net::AFTER_THREADS.get_or_init(|| listener);
-        net::keep_listeners_from_forks();
+        interception::AFTER_THREADS.get_or_init(|| listener);
+        interception::keep_listeners_from_forks();
     }
 
     #[staticmethod]
@@ -203,12 +203,12 @@ impl Nondeterminism {
         look_at_code();
         let listener = BEFORE_OUTPUT.lock().take();
         listener.map_or(Ok(()), |listener| listener.call0(py).map(drop))?;
-        net::look_at_threads(py, false)
+        interception::look_at_threads(py, false)
     }
 
     #[staticmethod]
     fn trace(descriptor: i32, signal: i32) {
-        net::trace(descriptor, signal);
+        interception::trace(descriptor, signal);
     }
 
     #[staticmethod]
@@ -223,12 +223,12 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn excuse_connections() {
-        servers::IS_EXCUSED.store(true, Relaxed);
+    fn exempt_connections() {
+        servers::IS_EXEMPTED.store(true, Relaxed);
     }
 
     #[staticmethod]
-    fn has_net() -> bool {
+    fn has_interception() -> bool {
         upwell_interpose::is_up()
     }
 
@@ -295,13 +295,13 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn set_excuse(excuse: usize) -> usize {
-        upwell_interpose::set_excuse(excuses::ALL_KINDS[excuse]) as usize
+    fn set_exemption(exemption: usize) -> usize {
+        upwell_interpose::set_exemption(exemptions::ALL_KINDS[exemption]) as usize
     }
 
     #[staticmethod]
-    fn excused(function: Py<PyAny>, excuse: usize) -> excuses::Excused {
-        excuses::Excused(function, excuses::ALL_KINDS[excuse])
+    fn exempted(function: Py<PyAny>, exemption: usize) -> exemptions::Exempted {
+        exemptions::Exempted(function, exemptions::ALL_KINDS[exemption])
     }
 
     #[staticmethod]
@@ -384,7 +384,9 @@ impl Nondeterminism {
     #[staticmethod]
     fn save_ahead(py: Python) -> PyResult<()> {
         recorded_files::confirm(py)?;
-        net::listener_in(&TAKE_SAVEPOINT).filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
+        interception::listener_in(&TAKE_SAVEPOINT)
+            .filter(|_| is_noted())
+            .map_or(Ok(()), |take| take.call0(py).map(drop))
     }
 
     #[staticmethod]
@@ -424,7 +426,7 @@ impl Nondeterminism {
             HAS_SECRETS.store(false, Relaxed);
             HAS_LOOKED.store(false, Relaxed);
         }
-        net::look_at_threads(py, true).map(|()| is_nondeterministic)
+        interception::look_at_threads(py, true).map(|()| is_nondeterministic)
     }
 
     #[staticmethod]
@@ -464,7 +466,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn note_image() {
-        writes::cut();
+        writes::note_checkpoint();
         // One that is taken for nondeterminism is waited for.
         (!is_noted()).then(output_gate::take_draw);
         crate::files::handle_image(!is_noted());

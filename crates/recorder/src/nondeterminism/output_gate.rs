@@ -1,7 +1,8 @@
 //! The *output gate*: a system call that could show something to the outside first waits until that can be recovered.
 //!
 //! As a rule that takes the log: the step's submission, and every input on the work item's input logs. A *draw* of
-//! entropy by native code is in no input log, so a change that lasts, a send or a print waits for a cut instead.
+//! entropy by native code is in no input log, so a change that lasts, a send or a print waits for an output snapshot
+//! instead.
 //!
 //! A call that is somebody else's to record still waits for all that the process has been told.
 
@@ -9,13 +10,13 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use upwell_client::{Error, Gate, Host, Recorder, Session, TaskContext, Worker};
-use upwell_interpose::{Excuse, Output, Showing, Syscall};
+use upwell_interpose::{Exemption, Output, Showing, Syscall};
 
 use super::draws;
-use crate::files::{self, cutting};
+use crate::files::{self, output_snapshots};
 use crate::inputs;
 
-/// There has been one that neither a cut nor an image is sure to hold.
+/// There has been one that neither an output snapshot nor an image is sure to hold.
 static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
 /// No logged change has followed that yet.
 static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
@@ -27,10 +28,10 @@ static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
     [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT, &IS_DRAW_UNPRINTED].iter().for_each(|flag| flag.store(true, SeqCst));
-    cutting::note_draw();
+    output_snapshots::note_draw();
 }
 
-/// Gathers what the stubs and the net have seen.
+/// Gathers what the stubs and interception have seen.
 pub fn look_for_draws() {
     let (is_nondeterministic, has_drawn) = draws::take();
     is_nondeterministic.then(|| super::IS_NOTED.store(true, SeqCst));
@@ -63,16 +64,21 @@ pub fn take_draw() -> bool {
     has_drawn() && HAS_DRAWN.swap(false, SeqCst)
 }
 
-/// Whether a print needs a cut, as a change would. What the user prints under `unrecorded` is meant to differ.
+/// Whether a print needs an output snapshot, as a change would. What the user prints under `unrecorded` is meant to
+/// differ.
 pub fn take_draw_for_print() -> bool {
-    has_drawn() && cutting::gate().is_some() && !cutting::is_unrecorded() && IS_DRAW_UNPRINTED.swap(false, SeqCst)
+    has_drawn()
+        && output_snapshots::gate().is_some()
+        && !output_snapshots::is_unrecorded()
+        && IS_DRAW_UNPRINTED.swap(false, SeqCst)
 }
 
-/// By the time of its system call, the interpreter has taken locks that a cut needs. So it passes here instead.
+/// By the time of its system call, the interpreter has taken locks that an output snapshot needs. So it passes here
+/// instead.
 pub fn hold_pythons_fork() {
-    let excuse = upwell_interpose::set_excuse(Excuse::None);
-    upwell_interpose::set_excuse(excuse);
-    if upwell_interpose::is_up() && !upwell_interpose::is_claimed() && excuse <= Excuse::Inputs {
+    let exemption = upwell_interpose::set_exemption(Exemption::None);
+    upwell_interpose::set_exemption(exemption);
+    if upwell_interpose::is_up() && !upwell_interpose::is_claimed() && exemption <= Exemption::Inputs {
         hold(&Syscall { number: libc::SYS_clone3, arguments: [0; 6], caller: 1, is_claimed: false }, Output::Lasting);
         PASSED_FORKS.fetch_add(1, SeqCst);
     }
@@ -85,28 +91,33 @@ pub fn hold(call: &Syscall, output: Output) {
         return;
     }
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
-    // Every process that went on from a cut just here would end at once.
+    // Every process that went on from an output snapshot just here would end at once.
     if signals_itself(call) && Gate(session).is_armed() {
         return;
     }
-    let may_cut = !upwell_interpose::is_in_handler();
-    may_cut.then(|| super::servers::hold(call));
-    let may_send_draw = output == Output::Message && may_cut && has_drawn() && IS_DRAW_UNSENT.load(SeqCst);
+    let may_take_output_snapshot = !upwell_interpose::is_in_handler();
+    may_take_output_snapshot.then(|| super::servers::hold(call));
+    let may_send_draw =
+        output == Output::Message && may_take_output_snapshot && has_drawn() && IS_DRAW_UNSENT.load(SeqCst);
     if may_send_draw && uses_connection(call) && IS_DRAW_UNSENT.swap(false, SeqCst) {
         files::cover_send();
     }
-    if output == Output::Print && may_cut && take_draw_for_print() {
+    if output == Output::Print && may_take_output_snapshot && take_draw_for_print() {
         files::cover_send();
     }
-    if output == Output::Lasting && may_cut && has_drawn() && !cutting::is_unrecorded() {
-        begin_cuts();
+    if output == Output::Lasting && may_take_output_snapshot && has_drawn() && !output_snapshots::is_unrecorded() {
+        begin_output_snapshots();
     }
-    if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
+    if output == Output::Lasting && may_take_output_snapshot && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
     }
-    // An earlier cut would have the exchange made again.
-    if may_cut && call.number == libc::SYS_close && cutting::has_begun() && uses_connection(call) {
-        _ = Gate(session).wish_for_cut();
+    // An earlier output snapshot would have the exchange made again.
+    if may_take_output_snapshot
+        && call.number == libc::SYS_close
+        && output_snapshots::has_begun()
+        && uses_connection(call)
+    {
+        _ = Gate(session).want_output_snapshot();
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
     if output == Output::Message && Worker(session).has_news_for_lone_node() && uses_connection(call) {
@@ -128,10 +139,11 @@ pub fn hold_for_lead(showing: Showing) {
     if matches!(showing, Showing::Print | Showing::Send) && worker.has_news_for_lone_node() {
         worker.send_news();
     }
-    // A thread that a cut may wait for would wait for itself, and a handler cannot give up the interpreter.
+    // A thread that an output snapshot may wait for would wait for itself, and a handler cannot give up the
+    // interpreter.
     let is_saving = upwell_client::is_checkpointing() || files::loans::has_permit();
     if !is_saving && !upwell_interpose::is_in_handler() {
-        worker.await_cut_for_lead(&cutting::InSyscall, showing != Showing::Print);
+        worker.await_output_snapshot_for_lead(&output_snapshots::InSyscall, showing != Showing::Print);
     }
     match showing {
         Showing::Early => {}
@@ -145,11 +157,11 @@ pub fn hold_for_lead(showing: Showing) {
 
 fn await_saved_past(session: &Session, with_native_clocks: bool) {
     if Worker(session).has_unsaved_past(with_native_clocks) {
-        // A handler cannot give up the interpreter, which a cut would need.
-        let may_cut = !upwell_interpose::is_in_handler();
-        (!may_cut).then(|| Gate(session).leave_behind());
-        if may_cut || !Recorder(Some(session)).awaits_cut() {
-            Worker(session).await_saved_past(&cutting::InSyscall);
+        // A handler cannot give up the interpreter, which an output snapshot would need.
+        let may_take_output_snapshot = !upwell_interpose::is_in_handler();
+        (!may_take_output_snapshot).then(|| Gate(session).leave_behind());
+        if may_take_output_snapshot || !Recorder(Some(session)).awaits_output_snapshot() {
+            Worker(session).await_saved_past(&output_snapshots::InSyscall);
         }
     }
 }
@@ -157,35 +169,37 @@ fn await_saved_past(session: &Session, with_native_clocks: bool) {
 fn uses_connection(call: &Syscall) -> bool {
     // SAFETY: it is only described, and a number that is not open has that fail.
     let status = || rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw((call.arguments[0] as i32).max(0)) });
-    !super::servers::IS_EXCUSED.load(SeqCst) && status().is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFSOCK)
+    !super::servers::IS_EXEMPTED.load(SeqCst) && status().is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFSOCK)
 }
 
 fn signals_itself(call: &Syscall) -> bool {
     [libc::SYS_kill, libc::SYS_tgkill].contains(&call.number) && call.arguments[0] as u32 == std::process::id()
 }
 
-/// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.
+/// Ahead of the save of a change that is logged. After a draw, that save is made to take an output snapshot along.
 pub fn prepare_logged_change(host: Option<&impl Host>) -> Result<(), Error> {
     let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return Ok(()) };
     if has_drawn() && Recorder(Some(session)).is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
         doubt_new_change(host)?;
-        begin_cuts();
+        begin_output_snapshots();
     }
     Ok(())
 }
 
-/// For a draw that has yet to be taken, since whether the work item may have cuts can depend on that.
-fn begin_cuts() {
-    (cutting::is_possible() && !cutting::has_begun()).then(|| cutting::without_interpreter(cutting::begin));
+/// For a draw that has yet to be taken, since whether the work item may have output snapshots can depend on that.
+fn begin_output_snapshots() {
+    (output_snapshots::is_possible() && !output_snapshots::has_begun())
+        .then(|| output_snapshots::without_interpreter(output_snapshots::begin));
 }
 
 /// A replay that comes to a new change while logged ones lie ahead of it has gone another way, so it has its node turn
-/// to any cut in reserve. With a `host` it waits to hear that there is none, as a save does not in a finished call.
+/// to any output snapshot in reserve. With a `host` it waits to hear that there is none, as a save does not in a
+/// finished call.
 pub fn doubt_new_change(host: Option<&impl Host>) -> Result<(), Error> {
     let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return Ok(()) };
     let may_turn = Recorder(Some(session)).has_changes_ahead() && !super::Nondeterminism::must_read_afresh();
-    // Once this process has sent a cut, any reserve is its own.
+    // Once this process has sent an output snapshot, any reserve is its own.
     if may_turn && !Gate(session).has_chain() && TaskContext(session).report_doubt().is_ok() {
         host.map_or(Ok(()), |host| session.flush(host))?;
     }

@@ -5,7 +5,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::{intern, prelude::*};
-use upwell_interpose::{Excuse, set_excuse};
+use upwell_interpose::{Exemption, set_exemption};
 
 /// By this task or actor. The text may be kept for as long as that lasts.
 static HAS_SPELT: AtomicBool = AtomicBool::new(false);
@@ -19,9 +19,9 @@ pub fn forget() {
 }
 
 pub fn note() {
-    let excuse = set_excuse(Excuse::None);
-    set_excuse(excuse);
-    if excuse == Excuse::None && !super::draws::is_ignored() {
+    let exemption = set_exemption(Exemption::None);
+    set_exemption(exemption);
+    if exemption == Exemption::None && !super::draws::is_ignored() {
         HAS_SPELT.store(true, Relaxed);
     }
 }

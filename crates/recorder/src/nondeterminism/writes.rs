@@ -103,7 +103,7 @@ pub fn list() -> Vec<(OsString, bool)> {
 }
 
 /// A replay will begin from here on, and so will begin none of them afresh.
-pub fn cut() {
+pub fn note_checkpoint() {
     with_files(|files| {
         for file in files.iter_mut().filter(|it| it.change == Some(Change::Afresh)) {
             file.change = Some(Change::NotedUpdate);

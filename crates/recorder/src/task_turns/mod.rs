@@ -1,8 +1,9 @@
-//! Lets one of a task's threads at a time run its code, and records their order, so that its calls need no cuts.
+//! Lets one of a task's threads at a time run its code, and records their order, so that its calls need no output
+//! snapshots.
 //!
 //! A thread hands over only at a *point*: a call, a `get`, a `wait`, a sleep, or a wait for a lock or a queue. Each
 //! turn that follows is an entry in the task's input log. Nothing is preempted. If a turn keeps others waiting for too
-//! long the turns end, and the task has cuts again. `checkpoint/image/task_turns.py` says when they begin.
+//! long the turns end, and the task has snapshots again. `checkpoint/image/task_turns.py` says when they begin.
 
 mod schedule;
 pub mod waits;
@@ -112,7 +113,7 @@ fn pass_point(py: Python) -> PyResult<()> {
     name.map_or(Ok(()), |name| take_turn(py, name, None, &mut None).map(drop))
 }
 
-/// Ahead of a submission, each of which would otherwise need a cut.
+/// Ahead of a submission, each of which would otherwise need an output snapshot.
 #[inline]
 pub fn before_call(py: Python) -> PyResult<()> {
     if !are_on() {

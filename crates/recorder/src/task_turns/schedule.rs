@@ -14,7 +14,8 @@ use crate::inputs::recorder;
 
 /// A thread that can go on takes further turns for this long, ahead of those that would have to be woken.
 const FAIRNESS: Duration = Duration::from_millis(1);
-/// Longer turns than that may keep others waiting for as long as cuts would have, which is about this for each call.
+/// Longer turns than that may keep others waiting for as long as output snapshots would have, which is about this for
+/// each call.
 const CREDIT_FOR_A_CALL: Duration = Duration::from_millis(5);
 const MAX_CREDIT: Duration = Duration::from_millis(200);
 /// On a crowded machine a turn counts for less, but for no smaller a part of its length than this.
@@ -93,7 +94,7 @@ impl Schedule {
         }
     }
 
-    /// The threads go free only once their outputs wait for cuts again.
+    /// The threads go free only once their outputs wait for output snapshots again.
     pub fn end(self, py: Python) -> PyResult<()> {
         let told = self.on_end.call0(py);
         self.queue.iter().for_each(|waiter| waiter.thread.unpark());

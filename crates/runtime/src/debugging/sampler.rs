@@ -23,9 +23,9 @@ impl Sampler {
 
     pub fn profile(&self, pid: u32, seconds: u32, with_native: bool) -> Finding {
         // Native frames can be read only from a process that is paused for each sample.
-        let manner = if with_native { "--native" } else { "--nonblocking" };
+        let mode = if with_native { "--native" } else { "--nonblocking" };
         let seconds = seconds.min(MAX_PROFILE_S).to_string();
-        let output = self.run("record", pid, [manner, "--idle", "--duration", &seconds, "--output", "/dev/stderr"])?;
+        let output = self.run("record", pid, [mode, "--idle", "--duration", &seconds, "--output", "/dev/stderr"])?;
         Ok(output.stderr.into())
     }
 

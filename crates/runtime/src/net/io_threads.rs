@@ -177,7 +177,7 @@ mod tests {
             lines.add(Connection::plain(ours), ()).unwrap();
             thread::spawn(|| converse(theirs));
         }
-        let (mut events, mut turn, mut farewells, mut pins) = (Events::with_capacity(16), 0, 0, 0);
+        let (mut events, mut turn, mut last_frames, mut pins) = (Events::with_capacity(16), 0, 0, 0);
         while lines.iter().len() > 0 {
             turn += 1;
             threads.set_in_use(|| turn % 7 < 5);
@@ -192,7 +192,7 @@ mod tests {
             for number in lines.take_unread() {
                 let read = lines.read(number);
                 while let Some(text) = lines.get(number).and_then(|it| it.connection.next_frame::<String>().unwrap()) {
-                    farewells += usize::from(text == "last");
+                    last_frames += usize::from(text == "last");
                     lines.writer(number).unwrap().connection.queue(&text);
                 }
                 if read.is_err() {
@@ -201,7 +201,7 @@ mod tests {
             }
             lines.flush();
         }
-        assert_eq!(farewells, CLIENTS);
+        assert_eq!(last_frames, CLIENTS);
         assert!(pins > 0);
     }
 }

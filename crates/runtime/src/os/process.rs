@@ -52,7 +52,7 @@ impl Process {
     }
 
     /// Has a worker read its socket, even while it computes. Any other process ignores this signal.
-    pub fn nudge(&self) {
+    pub fn send_cancel_signal(&self) {
         let _ = pidfd_send_signal(&self.0, Signal::URG);
     }
 

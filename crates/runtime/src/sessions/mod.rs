@@ -277,7 +277,7 @@ impl Sessions {
             self.consoles.handle_reply(worker.pid(), &reply);
         }
         if let (Reply::Cancel(_) | Reply::Unwind(..), Some(process)) = (&reply, &line.state.process) {
-            process.nudge();
+            process.send_cancel_signal();
         }
         for blob in reply.values().filter_map(Value::blob) {
             line.state.outbox.push_blob(blob.id, blobs.expect(blob.id, inbox));

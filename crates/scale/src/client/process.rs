@@ -100,7 +100,7 @@ impl Process {
                 let (took_us, blobs) = ((self.caller.clock - began).as_micros() as u32, self.caller.take_blobs());
                 self.caller.session.checkpoint(state, blobs, took_us, true);
             }
-            Order::Turns { .. } | Order::Farewell | Order::Wake => {}
+            Order::Turns { .. } | Order::ShutdownHook | Order::Wake => {}
         }
     }
 

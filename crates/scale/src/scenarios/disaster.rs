@@ -8,7 +8,7 @@ use upwell_sim::Rng;
 use super::bring_to_full_load;
 use crate::cluster::{Cluster, Failure};
 use crate::machine::Machine;
-use crate::meter::{Count, Period, Spread, Stint};
+use crate::meter::{Count, Period, Span, Spread};
 use crate::programs::chains::Chain;
 use crate::programs::sharing::{hoard, keep_publishing, read};
 use crate::shape::{Shape, node_on};
@@ -184,20 +184,20 @@ fn work_lost_s(timeline: &[Period], fair_rate: f64) -> f64 {
     peak_s
 }
 
-/// Each simulator's stints, in order.
-fn lives(cluster: &mut Cluster, simulators: usize) -> Vec<Vec<Stint>> {
+/// Each simulator's spans, in order.
+fn lives(cluster: &mut Cluster, simulators: usize) -> Vec<Vec<Span>> {
     let mut lives = vec![Vec::new(); simulators];
-    for (simulator, stint) in cluster.meters().flat_map(|meter| &meter.stints) {
-        lives[*simulator as usize].push(*stint);
+    for (simulator, span) in cluster.meters().flat_map(|meter| &meter.spans) {
+        lives[*simulator as usize].push(*span);
     }
-    lives.iter_mut().for_each(|life| life.sort_by_key(|stint| stint.first));
+    lives.iter_mut().for_each(|life| life.sort_by_key(|span| span.first));
     lives
 }
 
-fn longest_stall(life: &[Stint], now: Time) -> Duration {
-    let (mut last, mut longest) = (life.first().map(|stint| stint.first).unwrap_or_default(), Duration::ZERO);
-    for stint in life {
-        (longest, last) = (longest.max(stint.first - last).max(stint.longest_pause), last.max(stint.last));
+fn longest_stall(life: &[Span], now: Time) -> Duration {
+    let (mut last, mut longest) = (life.first().map(|span| span.first).unwrap_or_default(), Duration::ZERO);
+    for span in life {
+        (longest, last) = (longest.max(span.first - last).max(span.longest_pause), last.max(span.last));
     }
     longest.max(now - last)
 }

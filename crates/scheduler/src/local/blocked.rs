@@ -18,9 +18,9 @@ const TIMEOUT_PER_TASK: Duration = Duration::from_millis(2);
 const BUSY_ANSWERS: u32 = 4;
 const BUSY_ROUNDS: u32 = 32;
 
-/// One spell of a task's being blocked.
+/// One period of a task's being blocked.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Spell {
+pub struct BlockedPeriod {
     depth: u16,
     serial: u64,
 }
@@ -29,8 +29,8 @@ struct Held {
     depth: u16,
     /// When the limit may rise for it.
     until: Time,
-    /// The first spell that began after it was held back, and how many earlier ones have ended since.
-    first_spell: u64,
+    /// The first period that began after it was held back, and how many earlier ones have ended since.
+    first_period: u64,
     answers: u32,
 }
 
@@ -39,7 +39,7 @@ pub(super) struct Blocked {
     count: u32,
     least_limit: u32,
     limit: u32,
-    spells: u64,
+    periods: u64,
     /// A task that is being held back.
     held: Option<Held>,
     busy_rounds: u32,
@@ -53,21 +53,21 @@ impl Blocked {
             count: 0,
             least_limit: limit,
             limit,
-            spells: 0,
+            periods: 0,
             held: None,
             busy_rounds: 0,
         }
     }
 
-    pub fn add(&mut self, depth: u16) -> Spell {
+    pub fn add(&mut self, depth: u16) -> BlockedPeriod {
         *self.by_depth.entry(depth).or_default() += 1;
         self.count += 1;
-        self.spells += 1;
-        Spell { depth, serial: self.spells - 1 }
+        self.periods += 1;
+        BlockedPeriod { depth, serial: self.periods - 1 }
     }
 
-    pub fn remove(&mut self, Spell { depth, serial }: Spell) {
-        self.held.iter_mut().for_each(|held| held.answers += u32::from(serial < held.first_spell));
+    pub fn remove(&mut self, BlockedPeriod { depth, serial }: BlockedPeriod) {
+        self.held.iter_mut().for_each(|held| held.answers += u32::from(serial < held.first_period));
         let level = self.by_depth.get_mut(&depth).expect("it was blocked");
         *level -= 1;
         if *level == 0 {
@@ -88,7 +88,7 @@ impl Blocked {
     /// Nothing else keeps a task of this depth from starting.
     pub fn note_held(&mut self, now: Time, depth: u16) {
         let until = now + self.max_wait();
-        self.held.get_or_insert(Held { depth, until, first_spell: self.spells, answers: 0 });
+        self.held.get_or_insert(Held { depth, until, first_period: self.periods, answers: 0 });
     }
 
     pub fn note_started(&mut self, depth: u16) {

@@ -52,8 +52,8 @@ impl Fullness {
     /// `held` is the share of the cores that tasks hold from now on.
     pub fn poll(&mut self, now: Time, held: f32) {
         let (since, was_held) = std::mem::replace(&mut self.held, (now, held));
-        let (spell_s, period) = ((now - since).as_secs_f32(), now - self.began_at);
-        (self.length_s, self.busy_s) = (self.length_s + spell_s, self.busy_s + spell_s * was_held);
+        let (interval_s, period) = ((now - since).as_secs_f32(), now - self.began_at);
+        (self.length_s, self.busy_s) = (self.length_s + interval_s, self.busy_s + interval_s * was_held);
         if period < PERIOD {
             return;
         }

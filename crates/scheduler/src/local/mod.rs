@@ -25,7 +25,7 @@ use upwell_protocol::{
 };
 
 use self::blocked::Blocked;
-pub use self::blocked::Spell;
+pub use self::blocked::BlockedPeriod;
 use self::crowd::Crowd;
 use self::fullness::Fullness;
 pub use self::level::Function;
@@ -471,7 +471,7 @@ impl Local {
     }
 
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, task: TaskId, depth: u16) -> Spell {
+    pub fn block(&mut self, task: TaskId, depth: u16) -> BlockedPeriod {
         if is_coreless(self.set_lent(task, true)) {
             self.pace.note_stopped();
         }
@@ -479,8 +479,8 @@ impl Local {
     }
 
     /// It takes the CPU back at once, even if that overcommits the node: it has done part of its work already.
-    pub fn unblock(&mut self, task: TaskId, spell: Spell) {
-        self.blocked.remove(spell);
+    pub fn unblock(&mut self, task: TaskId, blocked_period: BlockedPeriod) {
+        self.blocked.remove(blocked_period);
         self.set_lent(task, false);
     }
 

@@ -6,7 +6,7 @@ use upwell_protocol::{BundleSlot, Conditions, Demand, Placement, Resources, UNIT
 
 use super::memory::Memory;
 use crate::context::Context;
-use crate::workload::groups::{Wish, desks};
+use crate::workload::groups::{Constraints, desks};
 use crate::workload::{AMPLE_RETRIES, FunctionId};
 
 /// Small enough that a run's actors can never take the last core from its tasks.
@@ -14,7 +14,7 @@ pub const ACTOR_CPU: i64 = UNIT / 500;
 const CRASHER_RETRIES: u32 = 2;
 
 pub fn demand(
-    wish: Wish,
+    wanted: Constraints,
     memory: &Memory,
     cpu: i64,
     placement: Placement,
@@ -26,11 +26,11 @@ pub fn demand(
         function if function.retried => AMPLE_RETRIES,
         _ => cx.library.max_retries,
     };
-    let bundle_slot = wish
+    let bundle_slot = wanted
         .bundle_slot
         .and_then(|(group, bundle)| Some(BundleSlot { group: memory.slots[group]?.task.group(), bundle }));
     let resources = bundle_slot.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
-    let (priority, selectors) = (Reverse(wish.priority), wish.selectors());
+    let (priority, selectors) = (Reverse(wanted.priority), wanted.selectors());
     let constraints = Conditions { priority, bundle_slot, selectors, ..Conditions::default() }.into();
     Demand {
         resources,

@@ -2,11 +2,11 @@
 
 mod caller;
 mod captures;
-mod cuts;
 mod demand;
 mod driver;
 mod memory;
 mod output_gate;
+mod output_snapshots;
 mod pipe;
 mod reader;
 mod submission;
@@ -16,7 +16,7 @@ mod wiretap;
 mod work;
 mod worker;
 
-pub use cuts::Copies;
 pub use driver::{Driver, DriverEvent};
+pub use output_snapshots::Copies;
 pub use pipe::{Delivery, Pipe, Upload};
 pub use worker::Worker;

@@ -50,7 +50,7 @@ impl Act {
     /// What it has still to wait for.
     pub fn poll(&mut self, session: &mut Session) -> Option<Want> {
         if let Some(met @ Want::Passed(_)) = self.want.filter(|want| session.is_met(*want)) {
-            session.note_cut_for_lead(met);
+            session.note_output_snapshot_for_lead(met);
             self.want = session.catch_up_ahead();
         }
         self.want.filter(|want| !session.is_met(*want))
@@ -72,7 +72,7 @@ impl OutputGate {
         self.unshown.submissions.push(id);
     }
 
-    /// One that is takes no cuts here, since it would go on from those by this engine's session.
+    /// One that is takes no output snapshots here, since it would go on from those by this engine's session.
     pub fn is_older_engine(&self) -> bool {
         self.exposure == Exposure::OlderEngine
     }
@@ -103,7 +103,7 @@ impl OutputGate {
         };
         session.set_exposed(self.exposure != Exposure::None);
         let exposes = before == Exposure::None && self.exposure == Exposure::Coming;
-        let want = session.hurry_cut_for_lead().or_else(|| session.catch_up_ahead());
+        let want = session.hurry_output_snapshot_for_lead().or_else(|| session.catch_up_ahead());
         Some(Act { want, shows: mem::take(&mut self.unshown), exposes })
     }
 
@@ -112,6 +112,6 @@ impl OutputGate {
             self.exposure = Exposure::Exposed;
         }
         act.shows.submissions.drain(..).for_each(|id| cx.oracle.replicated(id));
-        act.shows.readings.drain(..).for_each(|reading| cx.oracle.read(Audience::Undeclared { shard }, reading));
+        act.shows.readings.drain(..).for_each(|reading| cx.oracle.read(Audience::Nondeterministic { shard }, reading));
     }
 }

@@ -50,10 +50,10 @@ impl Reader {
                     caller.gate.note_reading(&reading);
                     Audience::BehindGate(cohort)
                 }
-                Some((_, shard)) => Audience::Undeclared { shard },
+                Some((_, shard)) => Audience::Nondeterministic { shard },
             };
             cx.oracle.read(audience, reading.clone());
-            let is_judged = matches!(audience, Audience::Driver | Audience::Undeclared { .. });
+            let is_judged = matches!(audience, Audience::Driver | Audience::Nondeterministic { .. });
             self.readings.extend((!is_judged).then(|| reading.clone()));
             memory.learn_outcome(&reading.outcome);
             reading.outcome

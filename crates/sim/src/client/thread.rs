@@ -20,7 +20,7 @@ use super::submission::{Submission, Submitter};
 use crate::context::Context;
 use crate::oracle::{Cohort, Origin, Promise};
 use crate::rng::mix;
-use crate::workload::groups::Wish;
+use crate::workload::groups::Constraints;
 use crate::workload::{Datum, FunctionId, Instruction, Invocation, digest_of};
 
 const PACE_PERCENT: usize = 30;
@@ -69,7 +69,7 @@ pub struct Frame {
     pub memory: Memory,
     yielded: Vec<Datum>,
     open_batches: u32,
-    wish: Wish,
+    constraints: Constraints,
     next: usize,
 }
 
@@ -84,9 +84,9 @@ pub struct Thread {
     runs_ahead: bool,
     /// By the thread's own account, the last request that it must hear is confirmed before it may show its IDs.
     owed: u64,
-    /// It is declared, and all that it rests on is saved.
+    /// It is deterministic, and all that it rests on is saved.
     derivable: bool,
-    wish: Wish,
+    constraints: Constraints,
     next: usize,
     awaited: Option<Awaited>,
     want: Option<Want>,
@@ -99,7 +99,8 @@ fn judge(verdict: Result<(), String>, cx: &mut Context) -> Progress<Result<(), R
 
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, runs_ahead: bool) -> Self {
-        let (reader, yielded, context, deterministic, owed, derivable, wish, next, awaited, want) = Default::default();
+        let (reader, yielded, context, deterministic, owed, derivable, constraints, next, awaited, want) =
+            Default::default();
         Thread {
             function,
             memory,
@@ -110,7 +111,7 @@ impl Thread {
             deterministic,
             owed,
             derivable,
-            wish,
+            constraints,
             next,
             awaited,
             want,
@@ -138,15 +139,21 @@ impl Thread {
     /// For a savepoint. What runs ahead has none here, since the oracle follows all that it has read.
     pub fn frame(&self) -> Option<Frame> {
         let (memory, yielded, open_batches) = (self.memory.clone(), self.yielded.clone(), self.context.open_batches);
-        (!self.runs_ahead).then_some(Frame { memory, yielded, open_batches, wish: self.wish, next: self.next })
+        (!self.runs_ahead).then_some(Frame {
+            memory,
+            yielded,
+            open_batches,
+            constraints: self.constraints,
+            next: self.next,
+        })
     }
 
-    pub fn go_on_from(&mut self, Frame { memory, yielded, open_batches, wish, next }: Frame) {
+    pub fn go_on_from(&mut self, Frame { memory, yielded, open_batches, constraints, next }: Frame) {
         (self.memory, self.yielded, self.context.open_batches) = (memory, yielded, open_batches);
-        (self.wish, self.next) = (wish, next);
+        (self.constraints, self.next) = (constraints, next);
     }
 
-    /// Its process has been restored from a cut, which was logged together with all that it had asked.
+    /// Its process has been restored from an output snapshot, which was logged together with all that it had asked.
     pub fn forget_dues(&mut self) {
         self.owed = 0;
     }
@@ -371,7 +378,7 @@ impl Thread {
             }
             Instruction::PutArguments => self.put(None, true, PutKind::Arguments, caller, cx),
             Instruction::Task(invocation, placement) => {
-                let kind = Kind::Task(demand(self.wish, memory, UNIT, *placement, invocation.function, cx));
+                let kind = Kind::Task(demand(self.constraints, memory, UNIT, *placement, invocation.function, cx));
                 self.invoke(Some(kind), invocation, cx.library[invocation.function].returns(), caller, cx);
             }
             Instruction::Actor(invocation, placement, name) => {
@@ -381,7 +388,7 @@ impl Thread {
                     ActorOptions { detached: name.is_some(), name, ..ActorOptions::default() },
                 );
                 let kind = Kind::Actor(
-                    demand(self.wish, memory, ACTOR_CPU, *placement, invocation.function, cx),
+                    demand(self.constraints, memory, ACTOR_CPU, *placement, invocation.function, cx),
                     Box::new(options),
                 );
                 self.invoke(Some(kind), invocation, returns, caller, cx);
@@ -398,7 +405,7 @@ impl Thread {
                 let options = ActorOptions { group: Some(spec.clone()), ..ActorOptions::default() };
                 self.order(Kind::Actor(Demand::default(), Box::new(options)), caller, cx);
             }
-            Instruction::Ask(wish) => self.wish = *wish,
+            Instruction::Ask(constraints) => self.constraints = *constraints,
             Instruction::Lookup(name) => self.order(Kind::Lookup(name.clone()), caller, cx),
 
             Instruction::Yield { large, export } => {

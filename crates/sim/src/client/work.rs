@@ -6,8 +6,8 @@ use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
 use super::captures::{Captures, Midway, Saved, UNLOADABLE_PERCENT, is_unfit};
-use super::cuts::Cuts;
 use super::memory::{ActorState, Memory};
+use super::output_snapshots::OutputSnapshots;
 use super::thread::{Frame, Thread};
 use super::turns::Turns;
 use crate::cluster::HostEvent;
@@ -25,7 +25,7 @@ pub struct Work {
     pub actor: Option<ActorState>,
     pub turns: Turns,
     pub captures: Captures,
-    pub cuts: Cuts,
+    pub output_snapshots: OutputSnapshots,
     /// The step that it has been restored in the middle of, until it is told to go on.
     midway: Option<Midway>,
     /// It waits for its node to end it.
@@ -47,8 +47,9 @@ pub struct Step {
 
 impl Work {
     pub fn new(caller: Caller) -> Self {
-        let (steps, actor, turns, captures, cuts, midway, is_giving_way, program_ahead) = Default::default();
-        Work { caller, steps, actor, turns, captures, cuts, midway, is_giving_way, program_ahead }
+        let (steps, actor, turns, captures, output_snapshots, midway, is_giving_way, program_ahead) =
+            Default::default();
+        Work { caller, steps, actor, turns, captures, output_snapshots, midway, is_giving_way, program_ahead }
     }
 
     /// Only a task or a constructor is interrupted. A call that has begun runs to its end.
@@ -65,8 +66,8 @@ impl Work {
         match order {
             _ if self.is_giving_way => {}
             // Now and then its hook hangs.
-            Order::Run(run, _) if run.spec.id.is_farewell() && cx.rng.percent(10) => self.is_giving_way = true,
-            Order::Run(run, _) if run.spec.id.is_farewell() => {
+            Order::Run(run, _) if run.spec.id.is_shutdown_hook() && cx.rng.percent(10) => self.is_giving_way = true,
+            Order::Run(run, _) if run.spec.id.is_shutdown_hook() => {
                 let finish = Finish {
                     results: Vec::new(),
                     digest: Default::default(),
@@ -126,7 +127,7 @@ impl Work {
                 // A reply that differed would now end the actor, for which the oracle knows no excuse.
                 self.caller.session.tell(None, Op::Unsure);
             }
-            Order::Farewell => unreachable!("the process sees to that"),
+            Order::ShutdownHook => unreachable!("the process sees to that"),
             Order::Wake => unreachable!("it has one thread"),
         }
     }
@@ -150,7 +151,7 @@ impl Work {
 
     /// It begins with the values that it needs, or else from a savepoint.
     fn begin(&mut self, run: Run, start: Result<&[Delivery], Frame>, incarnation: HostIncarnation, cx: &mut Context) {
-        self.consider_cuts(&run, cx);
+        self.consider_output_snapshots(&run, cx);
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
@@ -233,8 +234,8 @@ impl Work {
             Err(failure) => Value::from(failure.clone()),
         });
         let (results, digest) = (results.collect(), digest_of(&outcomes));
-        let is_undeclared_constructor = matches!(spec.kind, Kind::Actor(..)) && !spec.deterministic;
-        let saves = is_undeclared_constructor || function.checkpoints == Checkpoints::WithEveryReply;
+        let is_nondeterministic_constructor = matches!(spec.kind, Kind::Actor(..)) && !spec.deterministic;
+        let saves = is_nondeterministic_constructor || function.checkpoints == Checkpoints::WithEveryReply;
         let checkpoint = if saves { self.checkpoint(cx) } else { None };
 
         let applied = self.actor.as_ref().map(|actor| actor.applied.clone()).unwrap_or_default();

@@ -128,12 +128,12 @@ impl Worker {
                 work.captures.end(&mut work.caller, cx);
                 work.caller.flush(cx);
             }
-            return work.cut_if_due(cx);
+            return work.take_output_snapshot_if_due(cx);
         }
         match session.take_order(cx.now()) {
             // Or else its exit hangs.
-            Some(Order::Farewell) if cx.rng.percent(70) => self.crash(cx),
-            Some(Order::Farewell) | None => {}
+            Some(Order::ShutdownHook) if cx.rng.percent(70) => self.crash(cx),
+            Some(Order::ShutdownHook) | None => {}
             Some(order) => work.obey(order, self.incarnation, cx),
         }
         true

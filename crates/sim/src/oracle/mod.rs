@@ -1,9 +1,9 @@
 //! The judge. It hears all that clients send and get, knows nothing of the engine's insides, and keeps the first
 //! promise that it sees broken.
 //!
-//! A value is *shown* when a driver or an undeclared step reads it. A deterministic step only *glimpses* values, since
-//! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so, every read
-//! of one object must agree, since a step has side effects.
+//! A value is *shown* when a driver or a nondeterministic step reads it. A deterministic step only *glimpses* values,
+//! since nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so,
+//! every read of one object must agree, since a step has side effects.
 //!
 //! A program that runs [`ahead`] only glimpses its own values, and is shown all others as strictly as anyone.
 //! A worker behind a gate glimpses all, and is shown it as it acts on the outside.
@@ -277,7 +277,7 @@ impl Oracle {
             self.starts.entry(function.0).or_default().push(host);
         }
         if run.derivable && !spec.deterministic {
-            self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
+            self.flag(Promise::Contract, format!("{:?} is nondeterministic, but was run as implied", spec.id));
         }
         self.count_start(run, NodeId(host as u32).shard());
     }
@@ -559,7 +559,7 @@ impl Oracle {
                 self.glimpsed_ahead(cohort, &reading)
             }
             Audience::BehindGate(cohort) => self.glimpsed_ahead(cohort, &reading),
-            Audience::Ahead(_) | Audience::Undeclared { .. } => self.shown(&reading),
+            Audience::Ahead(_) | Audience::Nondeterministic { .. } => self.shown(&reading),
             Audience::Deterministic { step, nth, .. } => {
                 self.glimpsed(&reading);
                 self.reread(step, nth, &reading);

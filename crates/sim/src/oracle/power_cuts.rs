@@ -15,7 +15,7 @@ use super::Cohort;
 #[derive(Clone, Copy, Debug)]
 pub enum Audience {
     Driver,
-    Undeclared {
+    Nondeterministic {
         shard: ShardId,
     },
     Deterministic {
@@ -25,13 +25,13 @@ pub enum Audience {
     },
     /// It may also read what is not even replicated, if that is its cohort's own.
     Ahead(Cohort),
-    /// It may read anything of its shard's. That is judged as for the undeclared once it acts on the outside.
+    /// It may read anything of its shard's. That is judged as for the nondeterministic once it acts on the outside.
     BehindGate(Cohort),
 }
 
 impl Audience {
     pub fn may_see_tail_of(self, cut: ShardId) -> bool {
-        matches!(self, Audience::Undeclared { shard } | Audience::Deterministic { shard, .. } if shard == cut)
+        matches!(self, Audience::Nondeterministic { shard } | Audience::Deterministic { shard, .. } if shard == cut)
             || matches!(self, Audience::Ahead(cohort) | Audience::BehindGate(cohort) if cohort.shard == cut)
     }
 }

@@ -30,7 +30,7 @@ fn pause(rng: &mut Rng) -> Instruction {
 
 fn class(rng: &mut Rng, extra_options: ExtraOptions) -> Function {
     let checkpoints = rng.pick(&[Checkpoints::OnRequest, Checkpoints::OnRequest, Checkpoints::Never]);
-    let extra_options = ExtraOptions { says_farewell: rng.percent(30), ..extra_options };
+    let extra_options = ExtraOptions { has_shutdown_hook: rng.percent(30), ..extra_options };
     Function { checkpoints, large: rng.percent(30), extra_options, ..Function::default() }
 }
 

@@ -88,7 +88,7 @@ impl Workload {
         self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 1, 2, 3])));
         if self.library.max_retries > 0 {
             let write = |library: &mut _| stepping::busy_simulator(library, &mut rng, Function::default(), placement);
-            self.scripts.push(self.library.undeclared(write).script);
+            self.scripts.push(self.library.nondeterministic(write).script);
             self.scripts.push(stepping::noisy_simulator(&mut self.library, &mut rng, placement).script);
             self.scripts.push(stepping::acting_rollout(&mut self.library, placement).script);
         }

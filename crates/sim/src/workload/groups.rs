@@ -15,7 +15,7 @@ pub const SIDE_LABEL: &str = "side";
 
 /// What a script asks for the tasks and actors that it submits next.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Wish {
+pub struct Constraints {
     /// A group, and perhaps one bundle. The work item takes a desk there, and nothing else.
     #[serde(rename = "seat")]
     pub bundle_slot: Option<(Slot, Option<u32>)>,
@@ -32,7 +32,7 @@ pub fn side_of(host: usize) -> &'static str {
     ["left", "right"][host % 2]
 }
 
-impl Wish {
+impl Constraints {
     /// With a retained log, since every node on the left may have gone for good.
     pub fn selectors(self) -> Vec<Selector> {
         let left = Constraint { key: SIDE_LABEL.to_owned(), values: Some(vec![side_of(0).to_owned()]), negated: false };
@@ -58,8 +58,8 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
     let has_actor = bundles > 1 && rng.percent(50);
     let mut body = vec![Compute(rng.span_ms(1..=2_000)), Group(spec)];
     if has_actor {
-        let wish = Wish { bundle_slot: Some((0, Some(0))), ..Wish::default() };
-        body.extend([Ask(wish), Actor(class.with(&[], &[]), Placement::Anywhere, None)]);
+        let constraints = Constraints { bundle_slot: Some((0, Some(0))), ..Constraints::default() };
+        body.extend([Ask(constraints), Actor(class.with(&[], &[]), Placement::Anywhere, None)]);
     }
     let first = 1 + usize::from(has_actor);
     let mut slots = first;
@@ -69,7 +69,7 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
             let bundle = rng.percent(60).then(|| rng.within(usize::from(has_actor)..=bundles - 1) as u32);
             let (bundle_slot, priority) = (rng.percent(80).then_some((0, bundle)), rng.pick(&[-1, 0, 0, 1]));
             body.extend([
-                Ask(Wish { bundle_slot, left: bundle_slot.is_none(), priority }),
+                Ask(Constraints { bundle_slot, left: bundle_slot.is_none(), priority }),
                 Task(task.with(&[], &[]), Placement::Anywhere),
             ]);
             slots += 1;
@@ -80,7 +80,7 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
     if rng.percent(50) {
         body.extend([Compute(rng.span_ms(1..=500)), Kill { actor: 0, restart: false }]);
         body.extend([
-            Ask(Wish { bundle_slot: Some((0, None)), ..Wish::default() }),
+            Ask(Constraints { bundle_slot: Some((0, None)), ..Constraints::default() }),
             Task(task.with(&[], &[]), Placement::Anywhere),
         ]);
         slots += 2;
@@ -97,7 +97,8 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
 pub fn rivals(library: &mut Library, nodes: usize, pause: Duration) -> Scene {
     let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE / 2), ..Bundle::default() }; nodes];
     let [star, class, method] = [(); 3].map(|()| library.add(Function::default()));
-    let bundle_slot = |bundle: usize| Ask(Wish { bundle_slot: Some((0, Some(bundle as u32))), ..Wish::default() });
+    let bundle_slot =
+        |bundle: usize| Ask(Constraints { bundle_slot: Some((0, Some(bundle as u32))), ..Constraints::default() });
     let mut body = vec![Group(GroupSpec { strategy: Strategy::Spread, bundles }), bundle_slot(0)];
     body.extend([
         Actor(class.with(&[], &[]), Placement::Anywhere, None),

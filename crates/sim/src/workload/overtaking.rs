@@ -3,7 +3,7 @@
 use upwell_protocol::{Bundle, Duration, GroupSpec, Placement, Strategy};
 
 use super::Instruction::{self, *};
-use super::groups::{Wish, desks};
+use super::groups::{Constraints, desks};
 use super::scenes::Scene;
 use super::{Function, Library};
 use crate::rng::Rng;
@@ -91,11 +91,15 @@ pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: 
         }
         Plot::Group => {
             let bundles = vec![Bundle { resources: desks(1), ..Bundle::default() }];
-            let in_bundles = Ask(Wish { bundle_slot: Some((0, None)), ..Wish::default() });
+            let in_bundles = Ask(Constraints { bundle_slot: Some((0, None)), ..Constraints::default() });
             let caller = Task(declare(vec![call, Get(vec![1])]).with(&[], &[1]), Placement::Anywhere);
             let actor = Actor(class.with(&[], &[]), Placement::Anywhere, None);
-            let make =
-                [Group(GroupSpec { strategy: Strategy::Pack, bundles }), in_bundles, actor, Ask(Wish::default())];
+            let make = [
+                Group(GroupSpec { strategy: Strategy::Pack, bundles }),
+                in_bundles,
+                actor,
+                Ask(Constraints::default()),
+            ];
             make.into_iter().chain([caller, Compute(pause), kill, Get(vec![2, 3])]).collect()
         }
     };

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Duration, ExtraOptions, GroupSpec, ObjectId, OnDivergence, Placement};
 
-use super::groups::Wish;
+use super::groups::Constraints;
 
 /// A task's first slots are the refs nested in its arguments. A method's are those that its constructor was given,
 /// and then the one that it last kept. An instruction that names an empty slot does nothing, and fills none.
@@ -92,7 +92,7 @@ pub enum Instruction {
     /// Adds a slot for the handle of a placement group.
     Group(GroupSpec),
     /// Applies to the tasks and actors that follow.
-    Ask(Wish),
+    Ask(Constraints),
 
     /// Waits for the reader if the stream is paced.
     Yield {
@@ -140,12 +140,12 @@ pub struct Library {
     pub max_retries: u32,
     /// How often a worker takes a savepoint as a step begins to compute, or an image of an actor that has no pickle.
     pub capture_percent: usize,
-    /// How often a step has its worker send cuts with its outputs from then on.
-    pub cut_percent: usize,
+    /// How often a step has its worker send output snapshots with its outputs from then on.
+    pub output_snapshot_percent: usize,
     pub workers_run_ahead: bool,
     /// How often a step appends to its machine's log as it begins to compute.
     pub append_percent: usize,
-    /// How many cuts are only kept in reserve.
+    /// How many output snapshots are only kept in reserve.
     pub reserve_percent: usize,
     /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.
     pub has_unlike_machines: bool,
@@ -207,7 +207,7 @@ impl Library {
     }
 
     /// Adds what `write` does, but with no claim of determinism.
-    pub fn undeclared<T>(&mut self, write: impl FnOnce(&mut Library) -> T) -> T {
+    pub fn nondeterministic<T>(&mut self, write: impl FnOnce(&mut Library) -> T) -> T {
         let (first, written) = (self.functions.len(), write(self));
         self.functions[first..].iter_mut().for_each(|function| function.deterministic = false);
         written

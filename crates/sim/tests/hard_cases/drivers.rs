@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use upwell_protocol::{Bundle, Duration, GroupSpec, Placement, Strategy};
-use upwell_sim::workload::groups::{DESKS_PER_NODE, Wish, desks};
+use upwell_sim::workload::groups::{Constraints, DESKS_PER_NODE, desks};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, Simulation, finish_work};
@@ -77,7 +77,7 @@ fn hoarder(library: &mut Library, pause: Duration) -> Scene {
     let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE), ..Bundle::default() }; MACHINES];
     let body = [
         Group(GroupSpec { strategy: Strategy::StrictSpread, bundles }),
-        Ask(Wish { bundle_slot: Some((0, Some(0))), ..Wish::default() }),
+        Ask(Constraints { bundle_slot: Some((0, Some(0))), ..Constraints::default() }),
         Actor(class.with(&[], &[]), Placement::Anywhere, None),
         Call(1, star.with(&[], &[])),
         Get(vec![2]),

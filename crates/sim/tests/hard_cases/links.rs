@@ -1,7 +1,7 @@
 //! A link that stays broken between two nodes that everyone else can reach.
 
 use upwell_protocol::{Bundle, GroupSpec, NodeId, Placement, Strategy};
-use upwell_sim::workload::groups::{Wish, desks};
+use upwell_sim::workload::groups::{Constraints, desks};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, Instruction::*, Library};
 use upwell_sim::{Cut, Detail, Fault, Promise, Setup, Simulation, finish_work};
@@ -71,7 +71,8 @@ fn a_link_that_is_soon_mended_is_used_again_with_no_warning() {
 fn work_for_every_node(library: &mut Library, nodes: usize) -> Scene {
     let star = library.add(Function::default());
     let bundles = vec![Bundle { resources: desks(1), ..Bundle::default() }; nodes];
-    let bundle_slot = |bundle: usize| Ask(Wish { bundle_slot: Some((0, Some(bundle as u32))), ..Wish::default() });
+    let bundle_slot =
+        |bundle: usize| Ask(Constraints { bundle_slot: Some((0, Some(bundle as u32))), ..Constraints::default() });
     let mut body = vec![Group(GroupSpec { strategy: Strategy::StrictSpread, bundles }), Compute(PAUSE)];
     body.extend((0..nodes).flat_map(|bundle| [bundle_slot(bundle), Task(star.with(&[], &[]), Placement::Anywhere)]));
     body.push(Get((1..=nodes).collect()));

@@ -18,8 +18,8 @@ pub use self::layout::{Contents, add_engine, attachments_of, is_left, plan, was_
 pub use self::memory::{copy_pages, written_pages};
 use self::writer::WorkItem;
 pub use self::writer::{Written, complete};
-use crate::cut::arena::{self, Loan};
 use crate::descriptors::Inventory;
+use crate::output_snapshot::arena::{self, Loan};
 use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
 use crate::sys::PAGE_BYTES;
@@ -60,9 +60,10 @@ pub struct Options<'a> {
     /// Parts of the mappings that are left, which come back after all, as private memory. They must not change until it
     /// is written.
     pub copy_ranges: Vec<Range<usize>>,
-    /// Those of them that the last cut was given too, and that have not changed since. A cut need not read them.
+    /// Those of them that the last output snapshot was given too, and that have not changed since. A snapshot need not
+    /// read them.
     pub unchanged_ranges: Vec<Range<usize>>,
-    /// A cut is declined if more than this has changed. There is a limit in any case.
+    /// An output snapshot is declined if more than this has changed. There is a limit in any case.
     pub max_delta_bytes: Option<usize>,
     /// Whether a socket that leads out of the process comes back bound again or reset, rather than is declined.
     pub carries_sockets: bool,

@@ -12,10 +12,10 @@ use std::{ptr, slice};
 use super::layout::{self, PrivatelyShared};
 use super::memory::Frozen;
 use crate::arch::Context;
-use crate::cut::arena;
 use crate::descriptors::Inventory;
 use crate::image::{FileCatalog, Index, Manifest, PageWriter, Requirements, carried};
 use crate::maps::{self, Mapping};
+use crate::output_snapshot::arena;
 use crate::pause::Moment;
 use crate::process::{self, Bounds};
 use crate::tree::Copies;
@@ -127,7 +127,7 @@ impl<'a> WorkItem<'a> {
         }
         let members = self.copies.map(|copies| copies.tree.members.clone()).unwrap_or_default();
         carried::write(&files, &mut pages)?;
-        let (pages, likenesses) = pages.finish()?;
+        let (pages, counterparts) = pages.finish()?;
         let manifest = Manifest {
             requirements: Requirements::here(self.has_threads || !members.is_empty(), files.into_needed(), paths)?,
             regions,
@@ -138,7 +138,7 @@ impl<'a> WorkItem<'a> {
             first_thread: self.first_thread,
             members,
         };
-        let index = manifest.encode_index(likenesses)?;
+        let index = manifest.encode_index(counterparts)?;
         (&*out).write_all(&index)?;
         Ok(index)
     }

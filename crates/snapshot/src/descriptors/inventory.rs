@@ -15,8 +15,8 @@ use super::sockets::Socket;
 use super::terminals::{self, Terminal};
 use super::timers::Timer;
 use super::{Descriptor, Target};
-use crate::cut::watch;
 use crate::image::FileCatalog;
+use crate::output_snapshot::watch;
 use crate::sys::{self, borrow, field, hex_field};
 use crate::tree::{Held, Tree, ids, supervisor};
 use crate::{Declined, Options};
@@ -353,7 +353,7 @@ impl Entry<'_> {
             return Ok(kind);
         }
         let is_the_kernels = || fstatfs(borrow(self.number)).is_ok_and(|it| KERNEL_FILESYSTEMS.contains(&it.f_type));
-        // Each change that such a member makes has a cut ahead of it, and it takes its locks again.
+        // Each change that such a member makes has an output snapshot ahead of it, and it takes its locks again.
         let is_supervised = tree.is_some_and(|tree| tree.is_lender_supervised(self.number));
         let has_stray_lock =
             || !is_supervised && !options.locked_descriptors.contains(&self.number) && self.info().contains("\nlock:");

@@ -10,7 +10,7 @@ use super::{ImageId, Index, digest, words};
 use crate::Refused;
 use crate::sys::PAGE_BYTES;
 
-/// Likenesses come nearly in order, so few blocks of them are wanted at a time.
+/// Counterparts come nearly in order, so few blocks of them are wanted at a time.
 const CACHED_BLOCKS: usize = 16;
 
 fn damaged(why: &str) -> Refused {
@@ -31,7 +31,7 @@ impl<'a> Blocks<'a> {
     pub fn of(id: ImageId, images: &'a [(Index, &'a [u8])]) -> Result<Self, Refused> {
         let found = images.iter().find(|(index, _)| index.id == id);
         let (index, image) = found.ok_or_else(|| Refused::MissingBase(id.to_string()))?;
-        let reference = index.likenesses.as_ref().map(|it| Blocks::of(it.reference, images).map(Box::new));
+        let reference = index.counterparts.as_ref().map(|it| Blocks::of(it.reference, images).map(Box::new));
         Ok(Blocks { reference: reference.transpose()?, ..Blocks::alone(index, image)? })
     }
 
@@ -47,15 +47,15 @@ impl<'a> Blocks<'a> {
     /// Puts the pages of a block in place of those given.
     pub fn unpack(&mut self, number: usize, pages: &mut Vec<Page>) -> Result<(), Refused> {
         let packed = self.packed.get(number).ok_or_else(|| damaged("a block is missing"))?;
-        let Some((likenesses, reference)) = self.index.likenesses.as_ref().zip(self.reference.as_mut()) else {
+        let Some((counterparts, reference)) = self.index.counterparts.as_ref().zip(self.reference.as_mut()) else {
             pages.resize(BLOCK_PAGES, ZEROS);
             let bytes = self.decompressor.decompress_to_buffer(packed, pages.as_flattened_mut())?;
             pages.truncate(bytes / PAGE_BYTES);
             return Ok(());
         };
         pages.clear();
-        for likeness in likenesses.pages.chunks(BLOCK_PAGES).nth(number).unwrap_or_default() {
-            pages.push(likeness.map_or(Ok(ZEROS), |page| reference.page(page).copied())?);
+        for counterpart in counterparts.pages.chunks(BLOCK_PAGES).nth(number).unwrap_or_default() {
+            pages.push(counterpart.map_or(Ok(ZEROS), |page| reference.page(page).copied())?);
         }
         let block = self.decompressor.decompress(packed, BLOCK_PAGES * words::MAX_BYTES)?;
         words::decode(&block, pages).ok_or_else(|| damaged("a block cannot be read"))

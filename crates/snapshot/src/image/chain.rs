@@ -1,4 +1,4 @@
-//! Folds an image and its deltas into the process as it was at the last cut.
+//! Folds an image and its deltas into the process as it was at the last output snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -109,8 +109,8 @@ impl Chain {
         Ok(histories)
     }
 
-    /// Gives `place` every page that the process had at the last cut, but for those of files that are not `needed`. The
-    /// first of the images is the base.
+    /// Gives `place` every page that the process had at the last output snapshot, but for those of files that are not
+    /// `needed`. The first of the images is the base.
     pub(crate) fn fold(
         &self,
         images: &[(Index, &[u8])],

@@ -1,4 +1,5 @@
-//! A *delta* is all that has changed in a process between two cuts. An image and the deltas after it are a *chain*.
+//! A *delta* is all that has changed in a process between two output snapshots. An image and the deltas after it are a
+//! *chain*.
 //!
 //! It is the digest of the delta or image before it, a compressed body, its own digest, and a mark of the format. The
 //! body is a [`Summary`] and then the changed pages.
@@ -53,7 +54,7 @@ pub enum Edit<'a> {
     Add(&'a [u8]),
 }
 
-/// What the next cut must know of the chain so far. A restore hands it to the restored process.
+/// What the next output snapshot must know of the chain so far. A restore hands it to the restored process.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Tip {
     pub link: Digest,

@@ -294,7 +294,7 @@ pub struct FileCatalog<'a> {
     pub(super) files: Vec<(NeededFile, Option<File>)>,
     /// Those of earlier images, which need not be read again while they are unchanged.
     known: Vec<&'a NeededFile>,
-    /// Whether the libraries among those are taken to be unchanged, as they are between cuts.
+    /// Whether the libraries among those are taken to be unchanged, as they are between output snapshots.
     pub trusts_libraries: bool,
     pub segments: &'a [Segment],
     /// The place among the files of each of those that has been added.
@@ -388,7 +388,7 @@ impl<'a> FileCatalog<'a> {
             return Ok(Some(*added));
         }
         let (Segment { link, bytes, copy, .. }, id) = (&self.segments[place], FileId(self.files.len()));
-        // A cut knows a file from one to the next by its path.
+        // An output snapshot knows a file from one to the next by its path.
         let (path, inode) =
             (link.clone().unwrap_or_else(|| format!("segment {inode}").into()), link.as_ref().map(|_| inode));
         let (purpose, digest) = (Purpose::Shared, Digest::default());

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::chain::{Chain, Place};
 pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, SHARED_STAND_IN, is_stand_in};
 pub use self::library_cache::LibraryCache;
-use self::pages::Likenesses;
+use self::pages::Counterparts;
 pub use self::pages::{BLOCK_PAGES, Location, PageWriter, read_pages};
 pub use self::requirements::Requirements;
 use crate::Refused;
@@ -35,9 +35,9 @@ use crate::tree::{self, Member};
 
 /// Its last byte is the version of the format.
 const MAGIC: &[u8; 8] = b"upwlimg\x02";
-/// The manifest is followed by the likenesses of its pages, and its blocks are differences from those.
+/// The manifest is followed by the counterparts of its pages, and its blocks are differences from those.
 const MAGIC_WITH_REFERENCE: &[u8; 8] = b"upwlimg\x03";
-/// The manifest is followed by its likenesses, if it has any, and by the members of its tree.
+/// The manifest is followed by its counterparts, if it has any, and by the members of its tree.
 const MAGIC_WITH_MEMBERS: &[u8; 8] = b"upwlimg\x04";
 const TRAILER_BYTES: usize = 8 + size_of::<Digest>() + MAGIC.len();
 const COMPRESSION_LEVEL: i32 = 1;
@@ -112,13 +112,13 @@ impl Manifest {
         }
     }
 
-    pub fn encode_index(&self, likenesses: Option<Likenesses>) -> std::io::Result<Vec<u8>> {
-        let (encoded, magic) = match likenesses {
+    pub fn encode_index(&self, counterparts: Option<Counterparts>) -> std::io::Result<Vec<u8>> {
+        let (encoded, magic) = match counterparts {
             _ if !self.members.is_empty() => {
-                (postcard::to_stdvec(&(self, likenesses, &self.members)), MAGIC_WITH_MEMBERS)
+                (postcard::to_stdvec(&(self, counterparts, &self.members)), MAGIC_WITH_MEMBERS)
             }
             None => (postcard::to_stdvec(self), MAGIC),
-            Some(likenesses) => (postcard::to_stdvec(&(self, likenesses)), MAGIC_WITH_REFERENCE),
+            Some(counterparts) => (postcard::to_stdvec(&(self, counterparts)), MAGIC_WITH_REFERENCE),
         };
         let encoded = encoded.map_err(std::io::Error::other)?;
         let packed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)?;
@@ -132,7 +132,7 @@ pub struct Index {
     id: ImageId,
     bytes: usize,
     pub(crate) manifest: Manifest,
-    likenesses: Option<Likenesses>,
+    counterparts: Option<Counterparts>,
 }
 
 impl Index {
@@ -153,14 +153,14 @@ impl Index {
         let decode = |encoded: Vec<u8>| {
             let (manifest, rest) = postcard::take_from_bytes(&encoded).ok()?;
             if magic == MAGIC_WITH_MEMBERS {
-                let (likenesses, members) = postcard::from_bytes(rest).ok()?;
-                return Some((Manifest { members, ..manifest }, likenesses));
+                let (counterparts, members) = postcard::from_bytes(rest).ok()?;
+                return Some((Manifest { members, ..manifest }, counterparts));
             }
             Some((manifest, (magic == MAGIC_WITH_REFERENCE).then(|| postcard::from_bytes(rest)).transpose().ok()?))
         };
         let decoded = zstd::decode_all(packed).ok().and_then(decode);
-        let (manifest, likenesses) = decoded.ok_or_else(|| damaged("its manifest cannot be read"))?;
-        Ok(Index { id, bytes: packed.len() + TRAILER_BYTES, manifest, likenesses })
+        let (manifest, counterparts) = decoded.ok_or_else(|| damaged("its manifest cannot be read"))?;
+        Ok(Index { id, bytes: packed.len() + TRAILER_BYTES, manifest, counterparts })
     }
 
     pub fn id(&self) -> ImageId {

@@ -31,7 +31,7 @@ pub struct PageTable {
 
 /// For each page that an image holds itself, the one of its reference's from which it is a difference, or else zeros.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Likenesses {
+pub struct Counterparts {
     pub(super) reference: ImageId,
     pub(super) pages: Vec<Option<u32>>,
 }
@@ -41,7 +41,7 @@ struct Reference<'a> {
     blocks: Blocks<'a>,
     /// Its pages, by their addresses.
     pages: FxHashMap<usize, u32>,
-    likenesses: Likenesses,
+    counterparts: Counterparts,
     /// Those of the block that is being filled.
     block: Vec<Page>,
     encoded: Vec<u8>,
@@ -134,7 +134,7 @@ impl<'a, W: Write> PageWriter<'a, W> {
         self.reference = Some(Reference {
             blocks: Blocks::alone(index, image)?,
             pages: index.manifest.pages.places().collect(),
-            likenesses: Likenesses { reference: index.id, pages: Vec::new() },
+            counterparts: Counterparts { reference: index.id, pages: Vec::new() },
             block: Vec::with_capacity(BLOCK_PAGES),
             encoded: Vec::new(),
         });
@@ -151,11 +151,11 @@ impl<'a, W: Write> PageWriter<'a, W> {
         self.table.digests.push(digest);
         self.refer(address, location);
         self.block.extend_from_slice(page);
-        if let Some(Reference { blocks, pages, likenesses, block, .. }) = &mut self.reference {
+        if let Some(Reference { blocks, pages, counterparts, block, .. }) = &mut self.reference {
             let number = pages.get(&address).copied();
             let there = number.map(|number| blocks.page(number)).transpose().map_err(io::Error::other)?;
             let there = there.filter(|there| page.first_chunk().is_some_and(|page| words::are_alike(page, there)));
-            likenesses.pages.push(number.filter(|_| there.is_some()));
+            counterparts.pages.push(number.filter(|_| there.is_some()));
             block.push(*there.unwrap_or(&ZEROS));
         }
         if self.block.len() == BLOCK_BYTES { self.write_block() } else { Ok(()) }
@@ -207,7 +207,7 @@ impl<'a, W: Write> PageWriter<'a, W> {
         self.out.write_all(&self.packed)
     }
 
-    pub fn finish(mut self) -> io::Result<(PageTable, Option<Likenesses>)> {
+    pub fn finish(mut self) -> io::Result<(PageTable, Option<Counterparts>)> {
         if !self.block.is_empty() {
             self.write_block()?;
         }
@@ -220,9 +220,9 @@ impl<'a, W: Write> PageWriter<'a, W> {
                 table.needs.len() as u32
             });
         }
-        let likenesses = self.reference.map(|reference| reference.likenesses);
-        table.needs.extend(likenesses.as_ref().map(|it| it.reference).filter(|_| renumbered[0].is_none()));
-        Ok((table, likenesses))
+        let counterparts = self.reference.map(|reference| reference.counterparts);
+        table.needs.extend(counterparts.as_ref().map(|it| it.reference).filter(|_| renumbered[0].is_none()));
+        Ok((table, counterparts))
     }
 }
 
@@ -259,7 +259,7 @@ pub fn read_pages(
 ) -> Result<(), Refused> {
     let damaged = |why: &str| Refused::Damaged(why.into());
     let newest = &images[0].0;
-    let (mut own, reference) = (Blocks::of(newest.id, images)?, newest.likenesses.as_ref().map(|it| it.reference));
+    let (mut own, reference) = (Blocks::of(newest.id, images)?, newest.counterparts.as_ref().map(|it| it.reference));
     let holder_of = |id: &ImageId| (Some(*id) != reference).then(|| Blocks::of(*id, images)).transpose();
     let mut others = newest.needs().iter().map(holder_of).collect::<Result<Vec<_>, _>>()?;
     let mut runs_by_block = BTreeMap::<_, Vec<&Run>>::new();

@@ -32,7 +32,7 @@ impl Requirements {
         Ok(Requirements { instruction_sets, register_layout, has_threads, files, paths, directory })
     }
 
-    /// For the same process at a later cut.
+    /// For the same process at a later output snapshot.
     pub(crate) fn renewed(&self, has_threads: bool, paths: Vec<PathBuf>) -> Self {
         // Asking the processor is slow in a virtual machine.
         let is_same = has_threads == self.has_threads;

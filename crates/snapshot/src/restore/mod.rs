@@ -45,8 +45,8 @@ impl Pages<'_> {
 }
 
 /// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
-/// Its `capture` returns with `note` and `pass`, or the `cut` that made the last of the `deltas` which follow that
-/// image. This returns only to refuse.
+/// Its `capture` returns with `note` and `pass`, or the `output_snapshot` that made the last of the `deltas` which
+/// follow that image. This returns only to refuse.
 ///
 /// The process must have one thread. It keeps its ID, limits, affinity and whatever else the kernel ties to that.
 ///

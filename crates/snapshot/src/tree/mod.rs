@@ -1,4 +1,4 @@
-//! The descendants of a process, which its images and cuts hold too. Each is a *member* of its *tree*.
+//! The descendants of a process, which its images and output snapshots hold too. Each is a *member* of its *tree*.
 //!
 //! A member may run any program, so it is stopped and asked about itself by `ptrace`. It has a *slot*, and its regions
 //! and pages are stored as though they lay that far beyond the process's own addresses. Its descriptors are borrowed

@@ -10,8 +10,8 @@ use std::{fs, io};
 use rustix::fs::OFlags;
 
 use super::{Living, Tree, status};
-use crate::cut::arena::Loan;
 use crate::maps::{self, Mapping};
+use crate::output_snapshot::arena::Loan;
 use crate::sys::{self, syscall};
 use crate::threads::Stopped;
 use crate::{Declined, pause};

@@ -182,8 +182,8 @@ impl Revival<'_> {
         for (member, mut report) in members.iter().zip(&links.reports).filter(|(member, _)| member.parent == of) {
             // SAFETY: the process has one thread, and no fork returns from here.
             let fork = || unsafe { syscall(libc::SYS_clone, [libc::SIGCHLD as usize]) };
-            if let Some(go_between @ 1..) = member.is_orphan.then(fork).transpose()? {
-                sys::reap(go_between as i32)?;
+            if let Some(intermediate @ 1..) = member.is_orphan.then(fork).transpose()? {
+                sys::reap(intermediate as i32)?;
                 continue;
             }
             let child = loop {

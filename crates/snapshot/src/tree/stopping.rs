@@ -13,7 +13,7 @@ use crate::process::{self, SignalAction};
 use crate::{Declined, Options, sys};
 
 /// How often a thread may run on, in order to leave code that will not be there after a restore.
-const MAX_NUDGES: u32 = 1000;
+const MAX_BRIEF_RUNS: u32 = 1000;
 
 /// They go on once this is dropped, which the thread that made it must do.
 #[derive(Default)]
@@ -152,17 +152,19 @@ impl Living {
         let (vdso, translators) = (maps::vdso(&memory.mappings), translation::find(&memory));
         for thread in &mut threads.0 {
             thread.unpark(&memory)?;
-            for nudges in 0.. {
+            for runs in 0.. {
                 let is_fit = translators.iter().all(|it| it.can_go_on(&thread.registers));
                 match is_fit && !vdso.contains(&thread.registers.instruction()) {
                     true => break,
-                    false if nudges == MAX_NUDGES => Err(Declined::Failed("a child process was never at rest".into()))?,
-                    false => thread.nudge()?,
+                    false if runs == MAX_BRIEF_RUNS => {
+                        Err(Declined::Failed("a child process was never at rest".into()))?
+                    }
+                    false => thread.run_briefly()?,
                 }
             }
         }
         // One that has run on may have started another, or mapped something.
-        let has_run = threads.0.iter().any(|thread| thread.was_nudged);
+        let has_run = threads.0.iter().any(|thread| thread.has_run_briefly);
         match has_run && status::numbers_in(id, "task")?.len() != threads.0.len() {
             true => Err(Declined::Failed("a child process started a thread just as it was stopped".into())),
             false => Ok(Living {

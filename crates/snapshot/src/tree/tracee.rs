@@ -76,7 +76,7 @@ pub struct Tracee {
     pub id: i32,
     pub registers: Registers,
     pub mask: u64,
-    pub was_nudged: bool,
+    pub has_run_briefly: bool,
     /// It was found parked, and is parked again as it is let go of.
     pub stays_parked: bool,
     is_stopped: bool,
@@ -101,7 +101,7 @@ impl Tracee {
             id,
             registers: Registers::default(),
             mask: 0,
-            was_nudged: false,
+            has_run_briefly: false,
             stays_parked: false,
             is_stopped: false,
             last_run: None,
@@ -184,9 +184,9 @@ impl Tracee {
     }
 
     /// Lets it run for a moment.
-    pub fn nudge(&mut self) -> io::Result<()> {
+    pub fn run_briefly(&mut self) -> io::Result<()> {
         self.put_back()?;
-        (self.is_stopped, self.was_nudged) = (false, true);
+        (self.is_stopped, self.has_run_briefly) = (false, true);
         self.tell(libc::PTRACE_CONT, 0)?;
         thread::sleep(LOOK_GAP);
         self.tell(libc::PTRACE_INTERRUPT, 0)?;

@@ -42,7 +42,7 @@ fn a_watcher_is_told_what_was_queued_what_changed_while_it_was_down_and_what_com
         fs::write(inbox.join("brief"), "").unwrap();
         fs::remove_file(inbox.join("brief")).unwrap();
         let queued = ["2 CLOSE_WRITE brief", "2 DELETE brief"];
-        chain.cut(|| {
+        chain.take(|| {
             capture(&folder.join("later"), &options(), drop).unwrap();
             let mut told = events(&instance);
             assert_eq!(told.drain(..2).as_slice(), queued);

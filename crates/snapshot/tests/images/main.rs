@@ -2,11 +2,11 @@
 
 #![cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 
-mod cuts;
 mod descriptors;
 mod format;
 mod kernel_objects;
 mod memory;
+mod output_snapshots;
 mod sockets;
 mod support;
 mod threads;

@@ -32,7 +32,7 @@ fn listeners_are_bound_again_as_they_were_once_their_addresses_are_free() {
             (UnixListener::bind(&path).unwrap(), [tcp.local_addr().unwrap(), udp.local_addr().unwrap()]);
         fs::set_permissions(&path, Permissions::from_mode(0o620)).unwrap();
         unix.set_nonblocking(true).unwrap();
-        chain.cut(|| {
+        chain.take(|| {
             assert_eq!(unix.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
             let _clients = (TcpStream::connect(addresses[0]).unwrap(), UnixStream::connect(&path).unwrap());
             let _served = (tcp.accept().unwrap(), unix.accept().unwrap());
@@ -72,7 +72,7 @@ fn a_connection_gives_what_had_arrived_and_is_reset_unless_it_had_ended() {
             open.set_nonblocking(true).and(open.set_nodelay(true)).unwrap();
             assert_eq!(drain(&open), (b"answer".into(), Some(end_of_open)));
         };
-        chain.cut(|| check(ErrorKind::ConnectionReset));
+        chain.take(|| check(ErrorKind::ConnectionReset));
         check(ErrorKind::WouldBlock);
         chain.assert_resumes();
     });
@@ -88,7 +88,7 @@ fn a_socket_that_is_yet_to_connect_does_and_a_client_of_datagrams_takes_another_
         let unused = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
         let client = UdpSocket::bind("127.0.0.1:0").unwrap();
         client.connect(inbox.local_addr().unwrap()).unwrap();
-        chain.cut(|| assert_eq!((rustix::net::connect(&unused, &address), client.send(b"!").unwrap()), (Ok(()), 1)));
+        chain.take(|| assert_eq!((rustix::net::connect(&unused, &address), client.send(b"!").unwrap()), (Ok(()), 1)));
         chain.assert_resumes();
         assert_eq!((server.accept().is_ok(), inbox.recv(&mut [0; 9]).unwrap()), (true, 1));
     });
@@ -101,7 +101,7 @@ fn a_full_pair_of_sockets_comes_back_with_all_that_it_held() {
             (chain(folder), UnixStream::pair().unwrap(), nondeterminism(4, 1 << 20));
         one.set_nonblocking(true).and(other.set_nonblocking(true)).unwrap();
         let bytes = other.write(&sent).unwrap();
-        chain.cut(|| assert!(drain(&one) == (sent[..bytes].into(), Some(ErrorKind::WouldBlock))));
+        chain.take(|| assert!(drain(&one) == (sent[..bytes].into(), Some(ErrorKind::WouldBlock))));
         chain.assert_resumes();
     });
 }
@@ -112,7 +112,7 @@ fn what_would_come_back_cut_off_or_ended_is_declined() {
         let mut chain = chain(folder);
         let mut declines = |why: &str| {
             // SAFETY: nothing is left out.
-            let said = unsafe { chain.cutter.cut(&chain.options, &[]) }.unwrap_err().to_string();
+            let said = unsafe { chain.output_snapshotter.take(&chain.options, &[]) }.unwrap_err().to_string();
             assert!(said.contains(why), "{said}");
         };
         let pair = UnixDatagram::pair().unwrap();

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
-use upwell_snapshot::{Captured, Cut, Cutter, Declined, Figures, Options, Refused, Resumed, Tracking, Written};
+use upwell_snapshot::{
+    Captured, Declined, Figures, Options, OutputSnapshot, OutputSnapshotter, Refused, Resumed, Tracking, Written,
+};
 
 const ALONE: &str = "UPWELL_TEST_ALONE";
 /// What a restored process exits with, if its checks have passed.
@@ -116,7 +118,7 @@ pub fn map(bytes: usize, flags: i32, descriptor: i32) -> &'static mut [u8] {
 
 /// A chain whose base and deltas are files in a folder.
 pub struct Chain<'a> {
-    pub cutter: Cutter,
+    pub output_snapshotter: OutputSnapshotter,
     pub folder: &'a Path,
     pub count: usize,
     pub options: Options<'a>,
@@ -125,21 +127,21 @@ pub struct Chain<'a> {
 impl<'a> Chain<'a> {
     pub fn begin(folder: &'a Path, tracking: Tracking, options: Options<'a>) -> Self {
         (0..deltas(folder).len()).for_each(|number| fs::remove_file(folder.join(format!("delta-{number}"))).unwrap());
-        let mut cutter = Cutter::new(tracking);
-        cutter.begin(&[&capture(&folder.join("base"), &options, drop).unwrap().index]).unwrap();
-        Chain { cutter, folder, count: 0, options }
+        let mut output_snapshotter = OutputSnapshotter::new(tracking);
+        output_snapshotter.begin(&[&capture(&folder.join("base"), &options, drop).unwrap().index]).unwrap();
+        Chain { output_snapshotter, folder, count: 0, options }
     }
 
-    /// In a process restored from this cut, it runs the checks and exits.
-    pub fn cut(&mut self, check_resumed: impl FnOnce()) -> Figures {
+    /// In a process restored from this output snapshot, it runs the checks and exits.
+    pub fn take(&mut self, check_resumed: impl FnOnce()) -> Figures {
         // SAFETY: nothing is left out.
-        match unsafe { self.cutter.cut(&self.options, &[]) }.unwrap() {
-            Cut::Taken(delta) => {
+        match unsafe { self.output_snapshotter.take(&self.options, &[]) }.unwrap() {
+            OutputSnapshot::Taken(delta) => {
                 keep(self.folder, self.count, delta.bytes);
                 self.count += 1;
                 delta.figures
             }
-            Cut::Resumed(_) => {
+            OutputSnapshot::Resumed(_) => {
                 check_resumed();
                 // SAFETY: it only ends the process.
                 unsafe { libc::_exit(RESUMED) }

@@ -94,7 +94,7 @@ fn a_child_that_has_ended_keeps_its_status() {
 }
 
 #[test]
-fn a_childs_racing_threads_agree_with_the_shared_memory_at_every_cut() {
+fn a_childs_racing_threads_agree_with_the_shared_memory_at_every_output_snapshot() {
     alone(|folder| {
         let shared = map(4096, libc::MAP_SHARED | libc::MAP_ANONYMOUS, -1);
         // SAFETY: it is aligned zeros, which stay mapped.
@@ -128,7 +128,7 @@ fn a_childs_racing_threads_agree_with_the_shared_memory_at_every_cut() {
             let mut chain = Chain::begin(folder, tracking, with_children());
             for _ in 0..5 {
                 await_progress();
-                chain.cut(await_progress);
+                chain.take(await_progress);
                 chain.assert_resumes();
             }
         }

@@ -56,8 +56,8 @@ pub(super) struct Fence {
 }
 
 impl Actor {
-    pub fn says_farewell(&self) -> bool {
-        self.spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.says_farewell)
+    pub fn has_shutdown_hook(&self) -> bool {
+        self.spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.has_shutdown_hook)
     }
 
     pub(super) fn new(constructor: &Arc<Spec>) -> Self {

@@ -43,7 +43,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
         // Its hooks have had a handle to it.
         (ActorMessage::End, None) if state.is_dismissed => {}
         (ActorMessage::End, death) => {
-            if !state.says_farewell() || death.is_some() || !work_item.has_state() {
+            if !state.has_shutdown_hook() || death.is_some() || !work_item.has_state() {
                 return end(d, actor);
             }
             work_item.dismiss(d.lsn);
@@ -59,7 +59,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
             }
         }
         (actor_message, Some(death)) => turn_away(d, actor, actor_message, &death),
-        (actor_message @ (ActorMessage::Call(_) | ActorMessage::Kill { manner: Kill::Ping, .. }), None)
+        (actor_message @ (ActorMessage::Call(_) | ActorMessage::Kill { mode: Kill::Ping, .. }), None)
             if state.is_dismissed =>
         {
             let death = state.died("its last handle was dropped");
@@ -93,13 +93,13 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
             }
             bury(d, actor.task, death, None);
         }
-        (ActorMessage::Kill { task, manner: Kill::Ping }, None) => d.answer(task, Value::done()),
-        (ActorMessage::Kill { task, manner: Kill::Restart }, None) => {
+        (ActorMessage::Kill { task, mode: Kill::Ping }, None) => d.answer(task, Value::done()),
+        (ActorMessage::Kill { task, mode: Kill::Restart }, None) => {
             d.effects.push(Effect::Stopped(actor.task));
             crashes::kill(d, actor.task);
             d.answer(task, Value::done());
         }
-        (ActorMessage::Kill { task, manner: Kill::ForGood }, None) => {
+        (ActorMessage::Kill { task, mode: Kill::ForGood }, None) => {
             let death = state.died("it was killed by kill()");
             bury(d, actor.task, death, Some(task));
         }
@@ -107,14 +107,14 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
 }
 
 /// A dismissed actor's worker has run its hooks.
-pub(super) fn bid_farewell(d: &mut Delivery, actor: ActorId) {
+pub(super) fn queue_shutdown_hook(d: &mut Delivery, actor: ActorId) {
     d.effects.push(Effect::Dismissed(actor.task));
     end(d, actor);
 }
 
-pub(super) fn expect_farewell(d: &mut Delivery, actor: TaskId) {
+pub(super) fn expect_shutdown_hook(d: &mut Delivery, actor: TaskId) {
     let state = d.tables.work_items.named(actor).actor.as_mut().expect("it is an actor");
-    state.spec.extra_options.get_or_insert_default().says_farewell = true;
+    state.spec.extra_options.get_or_insert_default().has_shutdown_hook = true;
 }
 
 /// No handle is left, so neither is a tombstone.
@@ -130,7 +130,7 @@ fn end(d: &mut Delivery, actor: ActorId) {
 fn turn_away(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage, death: &Failure) {
     match actor_message {
         ActorMessage::Call(call) => d.fail(&call.spec, death),
-        ActorMessage::Kill { task, manner: Kill::Ping } => d.answer(task, death.clone().into()),
+        ActorMessage::Kill { task, mode: Kill::Ping } => d.answer(task, death.clone().into()),
         ActorMessage::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the shard message that freed its name may have been lost.
         ActorMessage::Probe { asker, .. } => d.send(asker, ShardMessage::ActorLost(actor)),

@@ -9,7 +9,7 @@ use upwell_protocol::{ExtraOptions, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::work_item::{StepId, WorkItem};
-use super::{actor_messages, cancel, cuts, progress, restarts, retained_log, unwinding, waypoints};
+use super::{actor_messages, cancel, output_snapshots, progress, restarts, retained_log, unwinding, waypoints};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -74,7 +74,7 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     let is_doomed =
         is_own_doing && (work_item.is_reserve_doomed() || is_last_rerun || is_chain_doomed(work_item, &during));
     if work_item.crashes >= MAX_DEATHS_ON_CHAIN {
-        cuts::discard(d.tables, id);
+        output_snapshots::discard(d.tables, id);
     } else if is_doomed && waypoints::handle_doom(d.tables, id) {
         return;
     }

@@ -213,7 +213,7 @@ impl Delivery<'_> {
 
     /// Ends a submission of this shard's, giving up the holds that it had on its results and on its actor.
     pub fn seal_results(&mut self, task: TaskId, results: impl IntoIterator<Item = (Marks, Value)>, from: ShardId) {
-        if task.is_farewell() {
+        if task.is_shutdown_hook() {
             return;
         }
         self.effects.extend(self.tables.expectations.leg(task).map(|_| Effect::Returned(task)));

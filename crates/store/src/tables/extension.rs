@@ -7,8 +7,8 @@ use upwell_protocol::{Cancel, Digest, Fingerprint};
 
 use super::background::Background;
 use super::crashes::Deaths;
-use super::cuts::Chain;
 use super::inexact::Inexact;
+use super::output_snapshots::Chain;
 use super::retained_log::RetainedLog;
 use super::savepoints::Savepoint;
 use super::unwinding::Unwinding;

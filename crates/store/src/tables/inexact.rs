@@ -1,5 +1,5 @@
-//! A history is *inexact* once an output has left that needed a cut, and has none. A replay of it may not differ at
-//! all, since nothing says that the difference is harmless.
+//! A history is *inexact* once an output has left that needed an output snapshot, and has none. A replay of it may not
+//! differ at all, since nothing says that the difference is harmless.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::TaskId;

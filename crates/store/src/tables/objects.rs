@@ -80,7 +80,8 @@ pub enum RecoverySource {
     Copied,
     /// Kept once. Running the spec again gives the bytes back, as its result `index`.
     Lineage {
-        recipe: Arc<Spec>,
+        #[serde(rename = "recipe")]
+        producer: Arc<Spec>,
         index: u32,
         blob: Blob,
     },
@@ -226,11 +227,11 @@ impl Objects {
     /// Those of values and of lineage, and those that are yet to be given up.
     pub(super) fn inner_holds(&self) -> impl Iterator<Item = ObjectId> {
         let values = self.ids().filter_map(|id| self.value(id)).flat_map(|(value, _)| value.holds());
-        let recipes = self.blobs().filter_map(|blob| match self.recovery_source(blob)? {
-            RecoverySource::Lineage { recipe, .. } => Some(recipe.holds()),
+        let producers = self.blobs().filter_map(|blob| match self.recovery_source(blob)? {
+            RecoverySource::Lineage { producer, .. } => Some(producer.holds()),
             _ => None,
         });
-        values.chain(recipes.flatten()).chain(self.put_off.iter().copied())
+        values.chain(producers.flatten()).chain(self.put_off.iter().copied())
     }
 
     pub(super) fn tidy(&mut self) {
@@ -257,14 +258,14 @@ impl Objects {
     }
 
     pub(super) fn set_recovery_source(&mut self, blob: BlobId, recovery_source: RecoverySource) {
-        if let RecoverySource::Lineage { recipe, .. } = &recovery_source {
-            self.hold_all(recipe.holds());
+        if let RecoverySource::Lineage { producer, .. } = &recovery_source {
+            self.hold_all(producer.holds());
         }
         let state = self.state_mut(blob.object()).expect("the blob is held");
         if let State::Blob(earlier) = std::mem::replace(state, State::Blob(recovery_source.into()))
-            && let RecoverySource::Lineage { recipe, .. } = *earlier
+            && let RecoverySource::Lineage { producer, .. } = *earlier
         {
-            self.release_all(recipe.holds());
+            self.release_all(producer.holds());
         }
     }
 
@@ -348,8 +349,8 @@ impl Objects {
                 self.chores.extend(lender.is_none().then_some(Chore::EndActor(id.task.actor(), host)))
             }
             State::Blob(recovery_source) => {
-                if let RecoverySource::Lineage { recipe, .. } = *recovery_source {
-                    inner.extend(recipe.holds());
+                if let RecoverySource::Lineage { producer, .. } = *recovery_source {
+                    inner.extend(producer.holds());
                 }
                 self.chores.push_back(Chore::FreeBlob(id.task.blob()));
             }

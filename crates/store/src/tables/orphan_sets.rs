@@ -154,10 +154,10 @@ fn enrol(made: &mut BTreeSet<ActorId>, objects: &Objects, actor: ActorId) {
     made.insert(actor);
 }
 
-fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>, manner: &ActorMessage) {
+fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>, mode: &ActorMessage) {
     for actor in actors.unwrap_or_default() {
         if d.tables.objects.contains(actor.object()) {
-            actor_messages::send(d, actor, manner.clone());
+            actor_messages::send(d, actor, mode.clone());
         }
     }
 }

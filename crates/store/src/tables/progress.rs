@@ -40,7 +40,7 @@ pub(super) fn finish_step(
 
     let mut blobs = Vec::new();
     for (index, &blob) in (0..).zip(&results).filter_map(|(index, value)| Some((index, value.blob()?))) {
-        let lineage = || RecoverySource::Lineage { recipe: step.spec.clone(), index, blob };
+        let lineage = || RecoverySource::Lineage { producer: step.spec.clone(), index, blob };
         tables.objects.admit_blob(blob.id, || if blob.rebuild_us == 0 { RecoverySource::Copied } else { lineage() });
         blobs.push(blob.id.object());
     }

@@ -19,11 +19,11 @@ use super::actor::{Call, Fence};
 use super::appends::AppendRecord;
 use super::background::Extent;
 use super::crashes::Crash;
-use super::cuts::Link;
 use super::groups::{Decision, Note};
 use super::name_leases::Lapse;
 use super::names::Hearsay;
 use super::orphan_sets::{Ruling, Word};
+use super::output_snapshots::Link;
 use super::ref_batch::Bag;
 use super::savepoints::Prefix;
 use super::streams::Piece;
@@ -148,7 +148,8 @@ pub enum Record {
         node: Peer,
     },
     /// A dismissed actor's worker has run its hooks, and is to exit.
-    Farewell(ActorId),
+    #[serde(rename = "Farewell")]
+    ShutdownHook(ActorId),
     /// The work item's process has no handle to these actors left, so the steps that have ended `before` that one, and
     /// those `running`, let go. Values may be listed too: see [`super::abandonment`].
     LetGo {
@@ -228,7 +229,8 @@ pub enum Record {
     Age,
 
     /// The work item's process as it is after all its outputs so far.
-    Cut {
+    #[serde(rename = "Cut")]
+    OutputSnapshot {
         #[serde(rename = "job")]
         work_item: TaskId,
         link: Box<Link>,
@@ -254,22 +256,23 @@ pub enum Record {
     Readmit(TaskId),
     /// One more worker is to try to unwind this call.
     Unwind(StepId),
-    /// The work item has an output that neither a replay nor a cut is sure to agree with.
+    /// The work item has an output that neither a replay nor an output snapshot is sure to agree with.
     Inexact {
         work_item: TaskId,
         reason: String,
     },
     NameLapse(Lapse),
-    /// The work item's next cut goes with no call, item or reply, so it may yet go back to the present one.
+    /// The work item's next output snapshot goes with no call, item or reply, so it may yet go back to the present one.
     Waypoint {
         work_item: TaskId,
-        /// No thread waits for that next cut, so it is only by chance that there is one.
+        /// No thread waits for that next output snapshot, so it is only by chance that there is one.
         is_next_idle: bool,
     },
     /// Every shard knows where it has sent the work of the drivers of this epoch, and of later ones.
     KeepDestinations(Epoch),
-    /// The actor is to have [a last step](TaskId::farewell), whatever it was created with.
-    ExpectFarewell(TaskId),
+    /// The actor is to have [a last step](TaskId::shutdown_hook), whatever it was created with.
+    #[serde(rename = "ExpectFarewell")]
+    ExpectShutdownHook(TaskId),
     Append(FileId, AppendRecord),
     /// The waypoint that the work item has gone back to is of no use, so it goes to the one before.
     GoBack(TaskId),
@@ -454,7 +457,8 @@ pub(super) enum ActorMessage {
     Cancel(Cancel),
     Kill {
         task: TaskId,
-        manner: Kill,
+        #[serde(rename = "manner")]
+        mode: Kill,
     },
     /// The driver that made the actor has gone, and its program has no work left.
     Orphan,

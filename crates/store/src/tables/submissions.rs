@@ -74,7 +74,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             actor_messages::send(
                 d,
                 actor,
-                ActorMessage::Kill { task: id, manner: if restart { Kill::Restart } else { Kill::ForGood } },
+                ActorMessage::Kill { task: id, mode: if restart { Kill::Restart } else { Kill::ForGood } },
             );
         }
         &Kind::Ping(actor) => {
@@ -88,7 +88,7 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
             // By way of the owner, so as to come behind an `End` that it has sent.
             d.send(
                 actor.owner(),
-                ShardMessage::ToActor { actor, actor_message: ActorMessage::Kill { task: id, manner: Kill::Ping } },
+                ShardMessage::ToActor { actor, actor_message: ActorMessage::Kill { task: id, mode: Kill::Ping } },
             );
         }
         Kind::ListNames(prefix) => ask_registry(d, id, ShardMessage::ListNames { task: id, prefix: prefix.clone() }),

@@ -10,14 +10,14 @@ use super::objects::{Marks, RecoverySource};
 use super::record::{By, Record, ShardMessage};
 use super::work_item::Answer;
 use super::{
-    Effect, absences, cancel, crashes, cuts, groups, inexact, loss, orphan_sets, progress, restarts, retained_log,
-    savepoints, streams, submissions, succession, unwinding, waypoints,
+    Effect, absences, cancel, crashes, groups, inexact, loss, orphan_sets, output_snapshots, progress, restarts,
+    retained_log, savepoints, streams, submissions, succession, unwinding, waypoints,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
     let tables = &mut *d.tables;
-    cuts::outdate_reserve(tables, &record);
+    output_snapshots::outdate_reserve(tables, &record);
     inexact::clear_if_covered(tables, &record);
     waypoints::forget_if_cut(tables, &record);
     unwinding::end_trial(tables, &record);
@@ -91,18 +91,18 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::FallBack(work_item) => retained_log::fall_back(d, work_item),
         Record::DropRetainedLog(work_item) => retained_log::give_up(tables, work_item),
-        Record::Cut { work_item, link } => cuts::extend(tables, work_item, *link),
-        Record::Uncover(work_item) => cuts::uncover(tables, work_item),
+        Record::OutputSnapshot { work_item, link } => output_snapshots::extend(tables, work_item, *link),
+        Record::Uncover(work_item) => output_snapshots::uncover(tables, work_item),
         Record::Inexact { work_item, reason } => inexact::note(tables, work_item, reason),
         Record::Waypoint { work_item, is_next_idle } => waypoints::add(tables, work_item, is_next_idle),
         Record::GoBack(work_item) => _ = waypoints::go_back(tables, work_item),
-        Record::DropChain(work_item) => cuts::discard(tables, work_item),
-        Record::FallBackFromChain(work_item) => cuts::fall_back(d, work_item),
-        Record::TurnToReserve(work_item) => cuts::turn_to_reserve(tables, work_item),
+        Record::DropChain(work_item) => output_snapshots::discard(tables, work_item),
+        Record::FallBackFromChain(work_item) => output_snapshots::fall_back(d, work_item),
+        Record::TurnToReserve(work_item) => output_snapshots::turn_to_reserve(tables, work_item),
         Record::Prefer(work_item, node) => savepoints::prefer(tables, work_item, node),
         Record::Unfit { work_item, node } => savepoints::shun(d, work_item, node),
-        Record::ExpectFarewell(actor) => super::actor_messages::expect_farewell(d, actor),
-        Record::Farewell(actor) => super::actor_messages::bid_farewell(d, actor),
+        Record::ExpectShutdownHook(actor) => super::actor_messages::expect_shutdown_hook(d, actor),
+        Record::ShutdownHook(actor) => super::actor_messages::queue_shutdown_hook(d, actor),
         Record::LetGo { work_item, before, running, actors } => {
             super::abandonment::let_go(d, work_item, super::Reach { before, running: &running }, &actors)
         }

@@ -12,7 +12,7 @@ use upwell_protocol::{Cancel, Failure, ObjectId, TaskId};
 use super::delivery::Delivery;
 use super::record::{By, Record};
 use super::work_item::{Progress, StepId, WorkItem};
-use super::{Effect, Tables, cancel, cuts};
+use super::{Effect, Tables, cancel, output_snapshots};
 
 /// The first format whose logs are applied with these rules.
 pub(super) const SINCE_FORMAT: u32 = 36;
@@ -24,7 +24,8 @@ pub struct Unwinding {
     stage: Stage,
     /// Actors that were let go while it ran, and that the state before it has handles to.
     pub dropped: Vec<ObjectId>,
-    /// Otherwise it has used up its retries, differed in a replay, or met a full disk or an obstacle to its cut.
+    /// Otherwise it has used up its retries, differed in a replay, or met a full disk or an obstacle to its output
+    /// snapshot.
     pub was_cancelled: bool,
     /// How many workers have been given the actor since it was to be unwound.
     pub workers: u8,
@@ -107,7 +108,7 @@ pub(super) fn give_up(d: &mut Delivery, id: StepId, failure: &Failure) {
     let was_cancelled = matches!(failure, Failure::Cancelled { .. });
     // Any other that is cancelled has not begun.
     let is_cut_short = work_item.crashes > 0 && !work_item.spec().is_concurrent() && work_item.has_shown(id.index);
-    // Its actor's state may be only in a cut that has the call too.
+    // Its actor's state may be only in an output snapshot that has the call too.
     let is_in_chain = failure.is_obstructed()
         && work_item.background().is_none()
         && work_item.is_covered()
@@ -152,22 +153,22 @@ pub(super) fn readmit(d: &mut Delivery, id: TaskId) {
         }
     }
     if d.tables.work_items.named(id).has_reserve() {
-        cuts::turn_to_reserve(d.tables, id);
+        output_snapshots::turn_to_reserve(d.tables, id);
     }
 }
 
-/// The actor is about to be given a worker. The second to go on from a cut also cancels the call's tasks. If that could
-/// not unwind it, no other could.
+/// The actor is about to be given a worker. The second to go on from an output snapshot also cancels the call's tasks.
+/// If that could not unwind it, no other could.
 pub(super) fn try_again(tables: &mut Tables, id: StepId) {
     let unwinding = tables.work_items.named(id.work_item).unwinding_mut(id.index);
     unwinding.workers = unwinding.workers.saturating_add(1);
     let workers = unwinding.workers;
     if workers >= MAX_UNWINDINGS {
-        cuts::discard(tables, id.work_item);
+        output_snapshots::discard(tables, id.work_item);
     }
-    // A replay that differed would use up the last worker that may have the cut.
+    // A replay that differed would use up the last worker that may have the output snapshot.
     if workers + 1 == MAX_UNWINDINGS && tables.work_items.named(id.work_item).has_reserve() {
-        cuts::turn_to_reserve(tables, id.work_item);
+        output_snapshots::turn_to_reserve(tables, id.work_item);
     }
     if workers > MAX_UNWINDINGS {
         cancel::leave_out(tables, id);
@@ -181,7 +182,7 @@ pub(super) fn end_trial(tables: &mut Tables, record: &Record) {
         | Record::Finish { step, .. }
         | Record::Yield { step, .. }
         | Record::Checkpoint { step, .. } => step.work_item,
-        Record::Cut { work_item, .. } => *work_item,
+        Record::OutputSnapshot { work_item, .. } => *work_item,
         _ => return,
     };
     let on_trial = |(index, it): (u64, &Unwinding)| matches!(it.stage, Stage::OnTrial { .. }).then_some(index);

@@ -1,14 +1,14 @@
-//! Takes a chain back to an earlier cut, if every process that goes on from the last one ends itself.
+//! Takes a chain back to an earlier output snapshot, if every process that goes on from the last one ends itself.
 //!
-//! A *waypoint* is a cut since which the work item has made no call, item or reply. A process that goes on from there
-//! reads afresh what has led to the crash, such as its own marker, and still agrees with all that others were sent. It
-//! may repeat its latest side effects, so that is tried only once a replay has differed.
+//! A *waypoint* is a snapshot since which the work item has made no call, item or reply. A process that goes on from
+//! there reads afresh what has led to the crash, such as its own marker, and still agrees with all that others were
+//! sent. It may repeat its latest side effects, so that is tried only once a replay has differed.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::TaskId;
 
 use super::Tables;
-use super::cuts::{self, Begun};
+use super::output_snapshots::{self, Begun};
 use super::record::Record;
 use super::work_item::WorkItem;
 
@@ -20,7 +20,8 @@ pub(super) struct Waypoints {
     /// The oldest first.
     list: Vec<Waypoint>,
     stage: Retreat,
-    /// How many cuts a thread has waited for since the first waypoint. The others come by chance, and show no progress.
+    /// How many output snapshots a thread has waited for since the first waypoint. The others come by chance, and show
+    /// no progress.
     changes: usize,
 }
 
@@ -38,7 +39,7 @@ struct Waypoint {
 enum Retreat {
     #[default]
     Needless,
-    /// The last cut is doomed, and the chain is in reserve.
+    /// The last output snapshot is doomed, and the chain is in reserve.
     Due,
     /// `from` counts changes, and `to` deltas.
     Made { from: usize, to: usize },
@@ -79,7 +80,7 @@ impl WorkItem {
     }
 }
 
-/// The chain's last cut becomes one.
+/// The chain's last output snapshot becomes one.
 pub(super) fn add(tables: &mut Tables, id: TaskId, is_next_idle: bool) {
     let work_item = tables.work_items.named(id);
     let chain = work_item.any_chain().expect("a delta is about to follow");
@@ -96,7 +97,7 @@ pub(super) fn add(tables: &mut Tables, id: TaskId, is_next_idle: bool) {
     list.retain(|it| it.changes + MAX_CHANGES >= *changes);
 }
 
-/// Ahead of a new link. Nothing can go back past a cut that is no waypoint.
+/// Ahead of a new link. Nothing can go back past an output snapshot that is no waypoint.
 pub(super) fn handle_link(work_item: &mut WorkItem, is_base: bool) {
     let deltas = work_item.any_chain().map(|chain| chain.deltas.len());
     if is_base || work_item.waypoints_mut().and_then(|it| it.list.last()).map(|last| last.deltas) != deltas {
@@ -111,7 +112,8 @@ pub(super) fn forget_if_cut(tables: &mut Tables, record: &Record) {
     }
 }
 
-/// For a chain whose last cut is doomed. Returns true if it has gone further back at once, which costs no retry.
+/// For a chain whose last output snapshot is doomed. Returns true if it has gone further back at once, which costs no
+/// retry.
 pub(super) fn handle_doom(tables: &mut Tables, id: TaskId) -> bool {
     let work_item = tables.work_items.named(id);
     let deltas = work_item.any_chain().map_or(0, |chain| chain.deltas.len());
@@ -119,12 +121,12 @@ pub(super) fn handle_doom(tables: &mut Tables, id: TaskId) -> bool {
     match work_item.waypoints_mut().map(|it| &mut it.stage) {
         Some(stage @ Retreat::Needless) => {
             *stage = Retreat::Due;
-            cuts::put_in_reserve(tables, id);
+            output_snapshots::put_in_reserve(tables, id);
         }
         // It has got further, so this is another crash, which may have been bad luck.
         Some(Retreat::Made { from, to }) if changes > *from => (*from, *to) = (changes, deltas),
         Some(Retreat::Made { .. }) => return go_back(tables, id),
-        Some(Retreat::Due) | None => cuts::discard(tables, id),
+        Some(Retreat::Due) | None => output_snapshots::discard(tables, id),
     }
     false
 }
@@ -132,7 +134,7 @@ pub(super) fn handle_doom(tables: &mut Tables, id: TaskId) -> bool {
 /// Only a replay can be shown a marker, or be made to forget its inputs.
 pub(super) fn give_way_to_replay(tables: &mut Tables, id: TaskId) {
     if tables.work_item(id).is_some_and(|it| it.retreat() != Retreat::Needless && it.is_meant_to_differ()) {
-        cuts::discard(tables, id);
+        output_snapshots::discard(tables, id);
     }
 }
 
@@ -145,13 +147,13 @@ pub(super) fn go_back(tables: &mut Tables, id: TaskId) -> bool {
         if let Retreat::Made { from, to } = waypoints.stage { (from, to) } else { (waypoints.changes, deltas) };
     waypoints.list.retain(|waypoint| waypoint.deltas < tried);
     let Some(Waypoint { deltas: to, turns, begun, changes }) = waypoints.list.pop() else {
-        cuts::discard(tables, id);
+        output_snapshots::discard(tables, id);
         return false;
     };
     (waypoints.stage, waypoints.changes) = (Retreat::Made { from, to }, changes);
     if work_item.background().is_some() {
         work_item.background_mut().turns.truncate(turns);
     }
-    cuts::shorten(tables, id, to, begun);
+    output_snapshots::shorten(tables, id, to, begun);
     true
 }

@@ -13,8 +13,8 @@ use upwell_protocol::{
 use super::abandonment::Reach;
 use super::actor::{Actor, Call};
 use super::background::{Background, Extent};
-use super::cuts::Chain;
 use super::extension::Extension;
+use super::output_snapshots::Chain;
 use super::record::{MoveReason, Slot};
 use super::retained_log::Cut;
 use super::savepoints::Prefix;
@@ -317,7 +317,7 @@ impl WorkItem {
         actor.is_dismissed = true;
         let (id, label) = (actor.spec.id, "shutdown hooks".into());
         let kind = Kind::Call(id.actor());
-        let spec = Spec { id: id.farewell(), kind, label, returns: 0, extra_options: None, ..actor.spec.clone() };
+        let spec = Spec { id: id.shutdown_hook(), kind, label, returns: 0, extra_options: None, ..actor.spec.clone() };
         self.steps.push_back(Step::new(spec.into(), lsn));
     }
 

@@ -39,7 +39,7 @@ class Layer(NamedTuple):
     """The files of the driver's top-level modules for which the search path leads to a namesake."""
 
 
-class Manner(enum.Enum):
+class LoadMode(enum.Enum):
     IMPORT = enum.auto()
     RELOAD = enum.auto()
     BY_PATH = enum.auto()
@@ -48,9 +48,9 @@ class Manner(enum.Enum):
 kept = Layer({}, {}, set(), {})
 loaded: dict[str, bytes] = {}
 """The source from which each of the user's modules in this process was made."""
-choose: Callable[[str, str, Manner], bytes | None] | None = None
+choose: Callable[[str, str, LoadMode], bytes | None] | None = None
 """Given a module's name and file, returns the source to use in place of the disk's. Drivers and workers differ."""
-on_load: Callable[[str, str, bytes, Manner], None] | None = None
+on_load: Callable[[str, str, bytes, LoadMode], None] | None = None
 """Is given the name, the file and the source."""
 compile_own: Callable[[bytes | str, str], CodeType] | None = None
 """Takes the compiler's place for the user's sources, and is given one with its file."""
@@ -93,8 +93,8 @@ def prefer_drivers_modules() -> None:
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _ShadowedFinder(kept.shadowed))
 
 
-def _choose_kept(_name: str, file: str, manner: Manner) -> bytes | None:
-    return kept_source(file) if manner is Manner.IMPORT and file not in loaded else None
+def _choose_kept(_name: str, file: str, mode: LoadMode) -> bytes | None:
+    return kept_source(file) if mode is LoadMode.IMPORT and file not in loaded else None
 
 
 def forget() -> None:
@@ -133,16 +133,16 @@ def callers(frame: FrameType | None) -> tuple[set[str], FrameType | None]:
     return names, frame
 
 
-def _manner_of(name: str, frame: FrameType) -> Manner:
+def _mode_of(name: str, frame: FrameType) -> LoadMode:
     """Not by the frames alone, since a library's loader may lie between this and the import system."""
     names, caller = callers(frame)
     if "reload" in names:
-        return Manner.RELOAD
+        return LoadMode.RELOAD
     if caller and caller.f_globals.get("__name__") == "importlib.util":  # A lazy module's first use.
-        return Manner.IMPORT
+        return LoadMode.IMPORT
     spec = getattr(sys.modules.get(name), "__spec__", None)
     is_import = getattr(spec, "_initializing", False) and "_load_module_shim" not in names
-    return Manner.IMPORT if is_import else Manner.BY_PATH
+    return LoadMode.IMPORT if is_import else LoadMode.BY_PATH
 
 
 def watch() -> None:
@@ -160,8 +160,8 @@ def watch() -> None:
             if compile_own and ownership.is_unpacked(file):
                 return compile_own(self.get_data(self.path), self.path)
             return real(self, fullname)
-        manner, present = _manner_of(self.name, sys._getframe(1)), read(file)
-        chosen = choose(self.name, file, manner) if choose else None
+        mode, present = _mode_of(self.name, sys._getframe(1)), read(file)
+        chosen = choose(self.name, file, mode) if choose else None
         if (source := present if chosen is None else chosen) is None:
             return real(self, fullname)
         code = compile_own(source, self.path) if compile_own else None
@@ -170,10 +170,10 @@ def watch() -> None:
                 code = real(self, fullname)
         if code is None or (not compile_own and read(file) != source):
             code = self.source_to_code(source, self.path)
-        if manner is not Manner.BY_PATH:
+        if mode is not LoadMode.BY_PATH:
             note(file, source)
         if on_load:
-            on_load(self.name, file, source, manner)
+            on_load(self.name, file, source, mode)
         return code
 
     SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]

@@ -6,7 +6,7 @@ import zlib
 
 from upwell._core import environments
 from upwell._core.process import Attachment, attached, process
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._core.sources import importer, layers
 from upwell._core.sources.importer import Layer
 from upwell._core.sources.outline import Change, Outline
@@ -33,7 +33,7 @@ def catch_up() -> bool:
     return True
 
 
-@excused
+@exempted
 @unrecorded()
 def _update_outline() -> bool:
     """Returns whether some name has come to stand for other code."""

@@ -13,7 +13,7 @@ from upwell._core import environments
 from upwell._core.process import Attachment, Sources, attached, process
 from upwell._core.sources import importer, ownership, scripts, writes
 from upwell._core.sources.collecting import Collector
-from upwell._core.sources.importer import Manner
+from upwell._core.sources.importer import LoadMode
 from upwell._core.sources.late import LateModules
 from upwell._core.sources.layers import store
 from upwell._core.sources.outline import Change, Outline
@@ -151,8 +151,8 @@ def _is_interactive() -> bool:
     return hasattr(sys, "ps1") or "ipykernel" in sys.modules
 
 
-def _choose(name: str, file: str, manner: Manner) -> bytes | None:
-    if manner is not Manner.IMPORT or _is_interactive() or file in importer.loaded or file in _written:
+def _choose(name: str, file: str, mode: LoadMode) -> bytes | None:
+    if mode is not LoadMode.IMPORT or _is_interactive() or file in importer.loaded or file in _written:
         return None
     if (source := importer.kept_source(file)) is None and _stored:
         source = _stored.late.source_of(name, file)
@@ -161,9 +161,9 @@ def _choose(name: str, file: str, manner: Manner) -> bytes | None:
     return source
 
 
-def _note_load(name: str, file: str, source: bytes, manner: Manner) -> None:
+def _note_load(name: str, file: str, source: bytes, mode: LoadMode) -> None:
     """Once a driver has loaded another version on purpose, what it submits runs on that, in other workers."""
-    if manner is Manner.BY_PATH:
+    if mode is LoadMode.BY_PATH:
         if importer.absolute(ownership.file_of(sys.modules.get(name))) != file:
             return
         importer.note(file, source)

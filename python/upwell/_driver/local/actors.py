@@ -17,7 +17,7 @@ from upwell._core.serialization import dumps
 from upwell._core.submission import unpack
 from upwell._driver.local.running import enter, perform
 from upwell._driver.local.steps import Step, once_done
-from upwell._remote.extras import DEFAULT_GROUP, Concurrency, Manner, is_async
+from upwell._remote.extras import DEFAULT_GROUP, CallOptions, Concurrency, is_async
 from upwell._remote.interface import ActorExit, ActorSettings, description_of, method_of
 from upwell._worker.steps.task_context import complete
 from upwell.exceptions import ActorDiedError
@@ -137,7 +137,7 @@ class LocalActor:
 
     async def _run(self, call: Step) -> None:
         try:
-            find = functools.partial(self._method, call.recipe.label)
+            find = functools.partial(self._method, call.template.label)
             await perform(call, self._attachment, find, is_async=self._concurrency.is_async)
         except SystemExit:
             self.begin_exit()
@@ -151,4 +151,4 @@ class LocalActor:
 
 
 def _group_of(call: Step) -> str:
-    return Manner.decode(call.manner).group
+    return CallOptions.decode(call.call_options).group

@@ -28,12 +28,12 @@ class TaskContext:
 
     def receipt(self, _step: bytes, _index: int) -> Any:
         """Something that is ready, since a generator here is never held back."""
-        return self._step.recipe.match_key
+        return self._step.template.match_key
 
 
 def enter(step: Step, attachment: Attachment) -> None:
     current.set(step)
-    thread.run, thread.label, thread.attachment = step, step.recipe.label, attachment  # type: ignore[assignment]
+    thread.run, thread.label, thread.attachment = step, step.template.label, attachment  # type: ignore[assignment]
 
 
 async def perform(step: Step, attachment: Attachment, find: Callable[[], Any], *, is_async: bool = False) -> None:
@@ -41,6 +41,6 @@ async def perform(step: Step, attachment: Attachment, find: Callable[[], Any], *
         return
     enter(step, attachment)
     run: Any = step
-    opened = step.recipe.label, step.recipe.returns, step.args, [need.result() for need in step.needs]
+    opened = step.template.label, step.template.returns, step.args, [need.result() for need in step.needs]
     results, _ = await TaskRun(attachment.session, run, opened, is_async=is_async).perform(find)
     step.finish(results)

@@ -21,7 +21,7 @@ from upwell._core.process import Attachment, Process, process, thread
 from upwell._core.serialization import dumps
 from upwell._driver.local.actors import LocalActor
 from upwell._driver.local.running import TaskContext, perform
-from upwell._driver.local.steps import Recipe, Step, Values, current, give_way, once_done
+from upwell._driver.local.steps import Step, Template, Values, current, give_way, once_done
 from upwell._native import ObjectRef, Session
 from upwell._worker.steps.task_context import complete
 from upwell.exceptions import ActorAlreadyExistsError, WorkerCrashedError
@@ -51,20 +51,20 @@ class LocalSession:
             actor.die("its driver has shut down")
         self._real.close()
 
-    def submit(self, recipe: Any, args: Any, needs: list[ObjectRef[Any]], _reaches_actors: bool = False) -> Any:
-        if not isinstance(recipe, Recipe):
-            return self._real.submit(recipe, args, needs)
-        if recipe.name and recipe.name[0] in self._living_names():
-            raise ActorAlreadyExistsError(f"The name of this {recipe.label} is already taken.")
+    def submit(self, template: Any, args: Any, needs: list[ObjectRef[Any]], _reaches_actors: bool = False) -> Any:
+        if not isinstance(template, Template):
+            return self._real.submit(template, args, needs)
+        if template.name and template.name[0] in self._living_names():
+            raise ActorAlreadyExistsError(f"The name of this {template.label} is already taken.")
         self.futures_of(needs)
-        step = Step(recipe, args, needs, self.values)
+        step = Step(template, args, needs, self.values)
         self.steps.update(dict.fromkeys(step.results, step))
         stream = step.link and ObjectRefGenerator[Any](step.results[0], step.link, is_paced=False)
         if self._start(step):
             step.await_turn()
-        if recipe.kind == "constructor":
+        if template.kind == "constructor":
             return step.results[0], None
-        return stream or (step.results if recipe.returns > 1 else step.results[0] if recipe.returns else None)
+        return stream or (step.results if template.returns > 1 else step.results[0] if template.returns else None)
 
     def futures_of(self, refs: list[ObjectRef[Any]]) -> list[Future[Any]]:
         for ref in refs:
@@ -122,14 +122,14 @@ class LocalSession:
         """Returns whether it has begun, or else has to wait."""
         if step.kind == "call":
             caller = current.get()
-            step.actor = self._actors[step.recipe.match_key]
+            step.actor = self._actors[step.template.match_key]
             return step.actor.admit(step, caller and (caller.actor or caller))
-        target, attachment = self._load(step.recipe.match_key)
+        target, attachment = self._load(step.template.match_key)
         if step.kind == "task":
             return _on_a_thread(step, lambda: _run_task(step, attachment, target))
         step.actor = self._actors[step.results[0]] = LocalActor(step, target, attachment)
-        if step.recipe.name:
-            self._names[step.recipe.name[0]] = step.results[0], step.recipe.name[1]
+        if step.template.name:
+            self._names[step.template.name[0]] = step.results[0], step.template.name[1]
         return _on_a_thread(step, step.actor.live)
 
     def _load(self, code: ObjectRef[Any]) -> tuple[Any, Attachment]:
@@ -142,7 +142,7 @@ class LocalSession:
 
 def _on_a_thread(step: Step, body: Callable[[], None]) -> bool:
     is_ready = all(need.done() for need in step.needs)
-    once_done(step.needs, threading.Thread(target=body, name=step.recipe.label, daemon=True).start)
+    once_done(step.needs, threading.Thread(target=body, name=step.template.label, daemon=True).start)
     return is_ready
 
 
@@ -151,7 +151,7 @@ def _run_task(step: Step, attachment: Attachment, function: Any) -> None:
     try:
         complete(perform(step, attachment, lambda: function))
     except SystemExit:
-        step.fail(errors.payload_of(step.recipe.label, WorkerCrashedError("The task ended its worker.")))
+        step.fail(errors.payload_of(step.template.label, WorkerCrashedError("The task ended its worker.")))
     step.turn_over.set()
 
 
@@ -176,7 +176,7 @@ class Caller:
         with contextlib.suppress(KeyError):
             step = self._session.steps[ref]
             step.is_cancelled = not step.ended.done()
-            step.fail(errors.cancellation_of(step.recipe.label, None))
+            step.fail(errors.cancellation_of(step.template.label, None))
 
     def is_call(self, ref: ObjectRef[Any]) -> bool:
         return ref in self._session.steps and self._session.steps[ref].kind == "call"
@@ -193,7 +193,7 @@ class Caller:
 class _SharedProcess(Process):
     """What is true of a whole worker is here true of one step."""
 
-    engine: Any = types.SimpleNamespace(Recipe=Recipe, Caller=Caller, TaskContext=TaskContext)
+    engine: Any = types.SimpleNamespace(Template=Template, Caller=Caller, TaskContext=TaskContext)
 
     @property
     def actor(self) -> Any:  # type: ignore[override]

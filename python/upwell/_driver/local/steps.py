@@ -47,7 +47,7 @@ class Values:
 
 
 @dataclasses.dataclass(frozen=True)
-class Recipe:
+class Template:
     kind: str
     label: str
     match_key: ObjectRef[Any]
@@ -55,25 +55,27 @@ class Recipe:
     returns: int = 1
     resources: dict[str, float] = dataclasses.field(default_factory=dict)
     name: tuple[str, bytes] | None = None
-    manner: bytes = b""
+    call_options: bytes = b""
     is_stream: bool = False
 
     @staticmethod
-    def task(label: str, code: ObjectRef[Any], _fingerprint: bytes, resources: Any, *rest: Any) -> Recipe:
+    def task(label: str, code: ObjectRef[Any], _fingerprint: bytes, resources: Any, *rest: Any) -> Template:
         *_, returns = rest
-        return Recipe("task", label, code, returns, resources)
+        return Template("task", label, code, returns, resources)
 
     @staticmethod
-    def actor(label: str, code: ObjectRef[Any], _fingerprint: bytes, resources: Any, *rest: Any) -> Recipe:
+    def actor(label: str, code: ObjectRef[Any], _fingerprint: bytes, resources: Any, *rest: Any) -> Template:
         *_, name, _detached = rest
-        return Recipe("constructor", label, code, 1, resources, name)
+        return Template("constructor", label, code, 1, resources, name)
 
     @staticmethod
-    def call(label: str, actor: ObjectRef[Any], _deterministic: bool, returns: int) -> Recipe:
-        return Recipe("call", label, actor, returns)
+    def call(label: str, actor: ObjectRef[Any], _deterministic: bool, returns: int) -> Template:
+        return Template("call", label, actor, returns)
 
-    def with_extra_options(self, *, manner: bytes = b"", is_paced: bool | None = None, **_limits: Any) -> Recipe:
-        return dataclasses.replace(self, manner=manner, is_stream=is_paced is not None)
+    def with_extra_options(
+        self, *, call_options: bytes = b"", is_paced: bool | None = None, **_limits: Any
+    ) -> Template:
+        return dataclasses.replace(self, call_options=call_options, is_stream=is_paced is not None)
 
 
 class Step:
@@ -81,16 +83,21 @@ class Step:
 
     finished = replaying = False
     deterministic = True
-    """As for a declared step, nothing is recorded."""
+    """As for a deterministic step, nothing is recorded."""
 
-    def __init__(self, recipe: Recipe, args: Any, needs: list[ObjectRef[Any]], values: Values) -> None:
-        self.recipe, self.kind, self.manner, self.resources = recipe, recipe.kind, recipe.manner, recipe.resources
+    def __init__(self, template: Template, args: Any, needs: list[ObjectRef[Any]], values: Values) -> None:
+        self.template, self.kind, self.call_options, self.resources = (
+            template,
+            template.kind,
+            template.call_options,
+            template.resources,
+        )
         self.args = received(args)
         self.needs = [values.futures[ref] for ref in needs]
-        self.results = [values.promise() for _ in range(recipe.returns or 1)]
+        self.results = [values.promise() for _ in range(template.returns or 1)]
         self.id = self.results[0]._id
         self.ended = values.futures[self.results[-1]]
-        self.link = values.promise() if recipe.is_stream else None
+        self.link = values.promise() if template.is_stream else None
         self.actor: LocalActor | None = None
         self.is_cancelled = False
         self.turn_over = threading.Event()

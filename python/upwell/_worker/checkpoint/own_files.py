@@ -379,7 +379,7 @@ class _Restore:
         return is_absent and folder in self._saved.temporary and disks.is_emptied(folder, entry.born_ns)
 
     def _was_set_aside(self, path: str, entry: FileEntry) -> bool:
-        """By a replay that had begun to make it again, and was given up for a cut in reserve."""
+        """By a replay that had begun to make it again, and was given up for an output snapshot in reserve."""
         prefix = os.path.basename(owned.hidden_name(path, self._saved.work_item)) + "-"
         folders = map(str, PurePath(path).parents)
         places = (os.path.join(it, name) for it in folders for name in self._hidden_in(it) if name.startswith(prefix))

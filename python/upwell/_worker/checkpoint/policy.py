@@ -1,4 +1,4 @@
-"""Decides what is saved with an actor's reply: nothing but its inputs, a checkpoint, or a cut."""
+"""Decides what is saved with an actor's reply: nothing but its inputs, a checkpoint, or an output snapshot."""
 
 from __future__ import annotations
 
@@ -40,10 +40,10 @@ class CheckpointPolicy:
         elif actor.is_unseen and checkpoint is None and self._is_due_unseen(actor, run):
             checkpoint = actor.save_for_reply(is_precaution=True)
         lacks_pickle = checkpoint is None and not run.finished
-        if (is_nondeterministic or actor.has_cuts_for_call) and lacks_pickle and actor.uses_pickles():
-            actor.turn_to_cuts()
+        if (is_nondeterministic or actor.has_output_snapshots_for_call) and lacks_pickle and actor.uses_pickles():
+            actor.turn_to_output_snapshots()
         if ref_futures.resolvers and ref_futures.are_any_awaited():
-            self._snapshots.cuts.begin()  # Their callbacks will race with the next calls.
+            self._snapshots.output_snapshots.begin()  # Their callbacks will race with the next calls.
         return checkpoint
 
     def is_due_when_alone(self, actor: ActorInstance, run: Run) -> bool:
@@ -53,9 +53,9 @@ class CheckpointPolicy:
             actor.look_for_gpu()
         if _is_nondeterministic(actor):
             if actor.inputs.is_saveable:
-                self._snapshots.cuts.begin(is_needed=True, lasts=False)
+                self._snapshots.output_snapshots.begin(is_needed=True, lasts=False)
             else:
-                actor.turn_to_cuts()
+                actor.turn_to_output_snapshots()
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
         elif actor.is_unseen:
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
@@ -66,12 +66,16 @@ class CheckpointPolicy:
         """Whether a replay of the step might not come to the same state."""
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
         locked, opened = self._snapshots.locked_files, self._snapshots.open_files
-        if is_nondeterministic and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
-            self._snapshots.cuts.begin(is_needed=True, lasts=False)
-            is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()
+        if is_nondeterministic and (
+            not actor.has_images_with_replies() or self._snapshots.output_snapshots.cover_outputs()
+        ):
+            self._snapshots.output_snapshots.begin(is_needed=True, lasts=False)
+            is_nondeterministic = (
+                actor.is_due_for_nondeterminism(run) and not self._snapshots.output_snapshots.can_be_had()
+            )
         return bool(
             needs_pickle
-            or actor.has_cuts_for_call
+            or actor.has_output_snapshots_for_call
             or actor.saves_every_call
             or (is_nondeterministic and actor.is_due_for_nondeterminism(run))
             or (self._probe is not None and self._probe.wants_checkpoint(actor))
@@ -83,11 +87,19 @@ class CheckpointPolicy:
         )
 
     def _is_due_unseen(self, actor: ActorInstance, run: Run) -> bool:
-        return not run.finished and actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.cover_outputs()
+        return (
+            not run.finished
+            and actor.is_due_for_nondeterminism(run)
+            and not self._snapshots.output_snapshots.cover_outputs()
+        )
 
     def _have_maps_outrun_image(self, actor: ActorInstance) -> bool:
-        # The reply's cut holds them. A segment's maker was seen to be replayed in spite of cuts.
-        if Nondeterminism.has_net() and self._snapshots.cuts.cover_outputs() and not maps.has_segments():
+        # The reply's snapshot holds them. A segment's maker was seen to be replayed in spite of output snapshots.
+        if (
+            Nondeterminism.has_interception()
+            and self._snapshots.output_snapshots.cover_outputs()
+            and not maps.has_segments()
+        ):
             return False
         return actor.has_images_with_replies() and self._snapshots.open_files.have_maps_outrun_image()
 

@@ -12,7 +12,7 @@ from upwell._core import measures
 from upwell._core.process import process, thread
 from upwell._native import TaskContext
 from upwell._remote.interface import ActorExit
-from upwell._worker.concurrency.lulls import Lulls
+from upwell._worker.concurrency.quiescing import QuiesceTimer
 from upwell._worker.effects.files import maps
 from upwell._worker.replay import markers, open_transactions, unwinding
 from upwell._worker.replay.spawning import here
@@ -80,7 +80,7 @@ class Overlap(abc.ABC):
         """The calls that have asked to end the actor, and those that had yet to begin. Its death is their answer."""
         self._held: tuple[Call, Outcome] | None = None
         """The last call to end, whose reply waits for the worker's own thread to take a checkpoint."""
-        self._lulls = Lulls()
+        self._quiesce_timer = QuiesceTimer()
         self._changed = threading.Condition()
         self._is_awaited = False
 
@@ -94,7 +94,7 @@ class Overlap(abc.ABC):
             unwinding.foresee(self._task_context, run)
         self._task_context.act_for(None)
         self._open[run.id] = task_run
-        self._lulls.begin_call(run.id)
+        self._quiesce_timer.begin_call(run.id)
         self._begin(Call(run, task_run.label), task_run, lambda: find_method(task_run.label))
         if self._task_context.is_cancelled(run.id):
             self.cancel(run.id)
@@ -148,7 +148,7 @@ class Overlap(abc.ABC):
 
     def _forget(self, call: Call) -> None:
         call.is_over = True
-        self._lulls.end_call(call.id)
+        self._quiesce_timer.end_call(call.id)
         markers.end_call(call.id)
         del self._open[call.id]
         unwinding.halts.pop(call.id, None)
@@ -156,19 +156,19 @@ class Overlap(abc.ABC):
             with self._changed:
                 self._changed.notify_all()
 
-    def await_lull(self) -> bool:
+    def quiesce(self) -> bool:
         """Whether no call is running."""
         with self._changed:
             self._is_awaited = True
-            self._lulls.begin_wait()
-            while self._open and not self._held and self._changed.wait(self._lulls.wait_s()):
+            self._quiesce_timer.begin_wait()
+            while self._open and not self._held and self._changed.wait(self._quiesce_timer.wait_s()):
                 pass
             self._is_awaited = False
         return not self._open and not self._leaving
 
     def start_afresh(self) -> None:
         """A checkpoint has been taken."""
-        self._lulls.start_afresh()
+        self._quiesce_timer.start_afresh()
 
     def unwind(self, step: bytes) -> None:
         self.turns.unwind(step)

@@ -77,5 +77,5 @@ def request(logical_thread: LogicalThread, name: str, make: Callable[..., Any], 
         here.logical_thread, logical_thread.is_pinned = logical_thread, False
 
 
-def _digest_of_submission(recipe: Any, args: Any, needs: list[Any], _subject: object = None) -> bytes:
-    return b"".join([recipe.digest, digest(args), *(need._id for need in needs)])
+def _digest_of_submission(template: Any, args: Any, needs: list[Any], _subject: object = None) -> bytes:
+    return b"".join([template.digest, digest(args), *(need._id for need in needs)])

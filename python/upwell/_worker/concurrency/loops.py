@@ -103,7 +103,7 @@ class Loops(Overlap):
         if (task_run := self._open.get(step)) and not (
             halt := unwinding.halt_of(self._task_context, step)
         ).logical_thread:
-            loop = self.loops[task_run.manner.group]
+            loop = self.loops[task_run.call_options.group]
             halt.follow(loop.logical_thread)
             if self._task_context.is_to_unwind(step) or self.turns.script.precedence.has(step + UNWINDING):
                 loop.post_call(step + UNWINDING, interrupt)
@@ -112,7 +112,7 @@ class Loops(Overlap):
         return self.turns.script.precedence.has(step)
 
     def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None:
-        loop, precedence = self.loops[task_run.manner.group], self.turns.script.precedence
+        loop, precedence = self.loops[task_run.call_options.group], self.turns.script.precedence
 
         async def serve() -> None:
             try:

@@ -152,12 +152,12 @@ def _wait(
 
 def _relay(logical_thread: LogicalThread, _future_of: object, ref: Any) -> Future[Any]:
     """The value is unpickled and the future is settled in a turn of its own, and so are its callbacks called."""
-    courier = logical_thread.child("the future of a ref")
+    waiter = logical_thread.child("the future of a ref")
     future: Future[Any] = Future()
     vars(future)["_upwell_hash"] = logical_thread.next_hash()
 
     def settle(arrived: Future[Any]) -> None:
-        courier.begin_in_background()
+        waiter.begin_in_background()
         with contextlib.suppress(InvalidStateError):  # Its owner has cancelled it.
             try:
                 value = value_of(arrived.result())
@@ -165,7 +165,7 @@ def _relay(logical_thread: LogicalThread, _future_of: object, ref: Any) -> Futur
                 future.set_exception(error)
             else:
                 future.set_result(value)
-        courier.end()
+        waiter.end()
 
     with unrecorded():
         arrival = ref_futures.payload_future_of(ref)

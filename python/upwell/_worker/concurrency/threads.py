@@ -95,7 +95,9 @@ class Threads(Overlap):
 
     def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None:
         self._queued[call.id] = call
-        self._pools[task_run.manner.group].submit(call.id, functools.partial(self._serve, call, task_run, find_method))
+        self._pools[task_run.call_options.group].submit(
+            call.id, functools.partial(self._serve, call, task_run, find_method)
+        )
 
     def _serve(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]], lane: Lane) -> None:
         if self._queued.pop(call.id, None) is None:

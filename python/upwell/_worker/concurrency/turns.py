@@ -3,7 +3,7 @@
 A logical thread hands over where it would wait anyway: for a lock, a queue, the time or the engine. If it keeps others
 waiting in between, it is preempted. So even code that leans on the interpreter's lock, and takes none of its own, is
 replayed exactly, while libraries' arithmetic and input still overlap. But no replay is sure to find the very place of a
-preemption, so that is an escape, and brings cuts.
+preemption, so that is an escape, and brings output snapshots.
 """
 
 from __future__ import annotations
@@ -39,7 +39,8 @@ _POOLED_SLICE_S = 0.0001
 # returned.
 _COMPUTING_SLICE_S = 0.1
 _MAX_LIBRARY_CALL_S = 1.0
-# A preemption that would bring cuts is put off until one turn has lasted this long, or the queue has lost as much...
+# A preemption that would bring output snapshots is put off until one turn has lasted this long, or the queue has lost
+# as much...
 _PATIENCE_S = 0.1
 # ...beyond this share of the time, behind turns that last longer than a tick.
 _TOLERABLE_LOSS = 1 / 3
@@ -357,7 +358,7 @@ class Turns:
     def _watch(self, holder: LogicalThread, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
             return
-        if escapes.would_bring_cuts():
+        if escapes.would_bring_output_snapshots():
             if not self._has_lost_patience(held_s):
                 return
             escapes.note("its threads queue behind one another")

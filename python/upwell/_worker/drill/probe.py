@@ -14,17 +14,17 @@ import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core.likeness import Likeness, difference, likenesses
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import loads, received
+from upwell._core.structural_diff import Leaf, difference, leaves
 from upwell._native import Run
 from upwell._worker.checkpoint.image.machines import check_snapshot
 from upwell._worker.drill.logbook import Entry, Logbook
 
 if TYPE_CHECKING:
     from upwell._native import Session
-    from upwell._worker.checkpoint.image.cuts import Cuts
+    from upwell._worker.checkpoint.image.output_snapshots import OutputSnapshots
     from upwell._worker.run.actors import ActorInstance
 
 
@@ -49,7 +49,7 @@ _ACTOR_ROUNDS = (
 class Probe:
     """Stands between a worker and two methods of its session."""
 
-    cuts: Cuts
+    output_snapshots: OutputSnapshots
 
     def __init__(self, session: Session, folder: str) -> None:
         self._session = session
@@ -129,7 +129,7 @@ class Probe:
             self._next_round[subject] = number + 1
             if self._claim(subject, number):
                 self._die(subject, run, actor.id, _look_into(actor), kills_node)
-            self._look_back(actor, run)  # It may have come back from a cut just now.
+            self._look_back(actor, run)  # It may have come back from an output snapshot just now.
         self._calls += 1
 
     def _look_back(self, actor: ActorInstance, run: Run) -> None:
@@ -138,13 +138,13 @@ class Probe:
             self._compare(actor.cls.__name__, run, before, _look_into(actor))
 
     def _claim(self, subject: str, number: int) -> bool:
-        """No cut follows one that succeeds, since a process that went on from there would die again."""
-        self.cuts.pause()
+        """No output snapshot follows one that succeeds, since a process that went on from there would die again."""
+        self.output_snapshots.pause()
         if not (is_claimed := self._logbook.claim(subject, number)):
-            self.cuts.carry_on()
+            self.output_snapshots.carry_on()
         return is_claimed
 
-    def _compare(self, subject: str, run: Run, before: dict[str, Likeness], after: dict[str, Likeness]) -> None:
+    def _compare(self, subject: str, run: Run, before: dict[str, Leaf], after: dict[str, Leaf]) -> None:
         if not before or not after:
             return self._write("uncompared", subject, run)
         found = difference(before, after)
@@ -154,9 +154,9 @@ class Probe:
         """Whether this node has had an actor that asked not to be recovered."""
         return any(it.what == "spared" and it.node == self._session.node_id for it in self._logbook.entries())
 
-    def _die(self, subject: str, run: Run, job: bytes, state: dict[str, Likeness], kills_node: bool) -> None:
+    def _die(self, subject: str, run: Run, job: bytes, state: dict[str, Leaf], kills_node: bool) -> None:
         """A job whose limits allow no crash loses its node instead, which counts against none."""
-        self.cuts.gate.open()  # Cuts are paused, and the flush would wait for one.
+        self.output_snapshots.gate.open()  # Output snapshots are paused, and the flush would wait for one.
         self._session.flush()
         self._logbook.leave(job, state)
         self._write("killed", subject, run, "node" if kills_node else "worker")
@@ -165,18 +165,18 @@ class Probe:
         os.kill(os.getpid(), signal.SIGSTOP if kills_node else signal.SIGKILL)
 
 
-def _claimed(run: Run, results: list[Any]) -> dict[str, Likeness]:
+def _claimed(run: Run, results: list[Any]) -> dict[str, Leaf]:
     """Nothing for an ordinary task, since nobody has seen the result that is lost."""
     with contextlib.suppress(Exception):  # A failure is no payload.
         values = [loads(received(result)) for result in results if run.deterministic]
-        return likenesses("result", values[0] if len(values) == 1 else values, set()) if values else {}
+        return leaves("result", values[0] if len(values) == 1 else values, set()) if values else {}
     return {}
 
 
-def _look_into(actor: ActorInstance) -> dict[str, Likeness]:
+def _look_into(actor: ActorInstance) -> dict[str, Leaf]:
     """Nothing, if its state may be changing at this moment."""
     threads = [it for it in threading.enumerate() if it is not threading.current_thread()]
     if not actor.overlap and all(it.name.startswith("upwell") or it is threading.main_thread() for it in threads):
         with contextlib.suppress(Exception):  # It runs the methods of any object that it meets.
-            return actor.likenesses()
+            return actor.leaves()
     return {}

@@ -1,4 +1,4 @@
-"""*Nondeterminism* is what no replay would repeat: a system call that the net has noted, unrecorded entropy, or an
+"""*Nondeterminism* is what no replay would repeat: a system call that interception has noted, unrecorded entropy, or an
 address.
 
 The process is saved before anybody is shown what may rest on it.
@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import attached, process
-from upwell._core.recording import Excuse, recall, record, site_of
+from upwell._core.recording import Exemption, recall, record, site_of
 from upwell._core.serialization import dumps
 from upwell._native import Nondeterminism, TaskContext
 from upwell._worker.effects.files import questions
@@ -41,7 +41,7 @@ _trace: int | None = None
 
 def install() -> None:
     with contextlib.suppress(OSError):  # Its node has found the same, and `upwell status` says so.
-        Nondeterminism.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
+        Nondeterminism.prepare_interception([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
     Nondeterminism.watch()
     _salt_expat()
     Nondeterminism.watch_id(_is_users)
@@ -63,10 +63,10 @@ def begin() -> None:
             _trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         faulthandler.register(_TRACE_SIGNAL, _trace, all_threads=False)
         Nondeterminism.trace(_trace, _TRACE_SIGNAL)
-    Nondeterminism.start_net()
+    Nondeterminism.start_interception()
     Nondeterminism.note_new_library()  # Or else those of its template might have run by its first output.
     os.register_at_fork(before=Nondeterminism.before_fork)  # So late that it runs ahead of those that take locks.
-    Nondeterminism.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
+    Nondeterminism.set_exemption(Exemption.ALL)  # But for while it runs the user's code.
 
 
 def trace(line: str) -> None:
@@ -78,7 +78,7 @@ def shim_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
     """What a replay's results are compared by, if not by themselves.
 
     Not every actor can be saved with every reply. One whose replay shows other addresses, and no more, goes on,
-    unless it has a cut in reserve.
+    unless it has an output snapshot in reserve.
     """
     actor = process.actor
     if actor is None or run.deterministic or not (digests := Nondeterminism.look_at_results(results)):

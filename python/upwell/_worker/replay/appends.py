@@ -1,8 +1,8 @@
 """Appends by a library's thread that has outlived the step which started it, as TensorBoard's writer has.
 
-It has no input log, so its appends wait for cuts. If the actor must be replayed all the same, its calls hand the thread
-the same again. So what that appends to a file is one stream of bytes, and the file says how far the actor's attempts
-have come in that. A recovered actor leaves out what is there.
+It has no input log, so its appends wait for output snapshots. If the actor must be replayed all the same, its calls
+hand the thread the same again. So what that appends to a file is one stream of bytes, and the file says how far the
+actor's attempts have come in that. A recovered actor leaves out what is there.
 """
 
 from __future__ import annotations
@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core import procfs
 from upwell._core.process import process
-from upwell._core.recording import Excuse, unrecorded
+from upwell._core.recording import Exemption, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.replay import entropy, owned
 
@@ -73,7 +73,8 @@ def append(descriptor: int, path: str, data: Any) -> int:
     actor = process.actor
     if actor is None or actor.keeps_no_history() or (path not in _streams and len(_streams) >= _MAX_STREAMS):
         return write(descriptor, data)
-    # The bytes may rest on what they have read, such as the time. A cut ahead of them will save what has been sent.
+    # The bytes may rest on what they have read, such as the time. An output snapshot ahead of them will save what has
+    # been sent.
     _each_running(Recorder.send if CoveredChanges.was_covered() else Recorder.save)
     with unrecorded():
         name = f"user.upwell.appended.{_stream_name or owned.work_item_name()}"
@@ -89,18 +90,18 @@ def append(descriptor: int, path: str, data: Any) -> int:
         if len(data) > ahead_bytes:
             with contextlib.suppress(OSError):
                 os.setxattr(descriptor, name, _COUNT.pack(stream.total_bytes + len(data)))
-    size_bytes = _write_behind_cut(descriptor, data)
+    size_bytes = _write_behind_output_snapshot(descriptor, data)
     stream.position = lseek(descriptor, 0, os.SEEK_CUR) if ahead_bytes <= 0 else stream.position
     stream.total_bytes += size_bytes
     return size_bytes
 
 
-def _write_behind_cut(descriptor: int, data: Any) -> int:
-    excuse = Nondeterminism.set_excuse(Excuse.NONE)
+def _write_behind_output_snapshot(descriptor: int, data: Any) -> int:
+    exemption = Nondeterminism.set_exemption(Exemption.NONE)
     try:
         return write(descriptor, data)
     finally:
-        Nondeterminism.set_excuse(excuse)
+        Nondeterminism.set_exemption(exemption)
 
 
 def _each_running(act: Callable[[], None]) -> None:

@@ -20,7 +20,8 @@ _Sum = tuple[int, int]
 
 
 def are_compared() -> bool:
-    """Actors and threads have cuts for what is not noticed. A task that takes timings may write those down."""
+    """Actors and threads have output snapshots for what is not noticed. A task that takes timings may write those
+    down."""
     run = None if process.actor or children.is_child or not Recorder.is_recording() else thread.run
     return bool(run and run.id != recording.step_with_timings and not Races.has_any())
 

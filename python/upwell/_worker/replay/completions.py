@@ -294,7 +294,7 @@ def _record_asyncio(asyncio: Any) -> None:
         if (past or (record(site, False),))[0]:
             if process.actor or not Nondeterminism.is_noted():
                 raise asyncio.TimeoutError
-            # What is not recorded has come sooner this time. If anything was shown since, there is a cut.
+            # What is not recorded has come sooner this time. If anything was shown since, there is an output snapshot.
             _astray.add(loop := asyncio.get_running_loop())
             wakeups.abandon_script(loop)
         return value

@@ -21,7 +21,7 @@ from stat import S_ISDIR, S_ISREG
 
 from upwell._core import procfs
 from upwell._core.process import process
-from upwell._core.recording import excused, recall, record, site_of, unrecorded
+from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import Recorder, birth_ns
 from upwell._worker.replay import native_reads
 
@@ -60,7 +60,7 @@ _former_labels: dict[int, list[int]] = {}
 """Of each volume, by its present one."""
 
 
-@excused
+@exempted
 def disk_of(path: str) -> Disk:
     folder = path.rstrip(os.sep) or os.sep
     while folder != os.path.dirname(folder):
@@ -214,7 +214,7 @@ def is_at(identity: Identity, path: str) -> bool:
     return bool(found and found[0] == identity[0] and (found[1] == identity[1] or not (found[1] and identity[1])))
 
 
-@excused
+@exempted
 def date_ns() -> int:
     """That which a file would be given now."""
     with unrecorded():
@@ -261,7 +261,7 @@ def _is_within(path: str, others: Iterable[str]) -> bool:
     return any(f"{os.path.normpath(path)}{os.sep}".startswith(each + os.sep) for each in others)
 
 
-@excused
+@exempted
 def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
     path, site = os.path.normpath(path), site_of("removal", token)
     step = input_stream.step if (input_stream := Recorder.input_stream()) else None
@@ -291,7 +291,7 @@ def _begin_to_remake(path: str) -> None:
                 close(open_for_real(flag, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600))
 
 
-@excused
+@exempted
 def note_removal(path: str, *, is_move: bool) -> None:
     """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
     site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
@@ -307,7 +307,7 @@ def forget(path: str) -> None:
             os.remove(_remade.pop(each))
 
 
-@excused
+@exempted
 def exists(path: str) -> bool:
     try:
         lstat(path)
@@ -329,7 +329,7 @@ def is_folder(path: str) -> bool:
         return False
 
 
-@excused
+@exempted
 def sync(file: str | int) -> None:
     """The log must not say that a change was made while a power cut could still undo it."""
     if Recorder.is_durable():
@@ -373,7 +373,7 @@ def note_restore(put_back: list[str]) -> None:
     note_put_back(put_back)
 
 
-@excused
+@exempted
 def absent(path: str) -> list[str]:
     """What must be made for it to exist, or was by an earlier restore."""
     with contextlib.suppress(OSError):

@@ -11,7 +11,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from upwell._core.recording import excused, pause
+from upwell._core.recording import exempted, pause
 from upwell._native import Nondeterminism, Recorder, few_random_bytes
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -22,7 +22,7 @@ _SEED_BYTES = 32
 
 _REFUSAL = b"no room to record this: "
 
-_urandom = excused(os.urandom)
+_urandom = exempted(os.urandom)
 draws = 0
 _inherited: tuple[bytes, Iterator[int]] | None = None
 """In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""

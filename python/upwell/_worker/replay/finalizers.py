@@ -74,8 +74,8 @@ class _HoldingSession:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._real, name)
 
-    def submit(self, recipe: Any, args: Any, *rest: Any) -> ObjectRef[None]:
-        return self._hold(self._real.submit, recipe, detached(args), *rest)
+    def submit(self, template: Any, args: Any, *rest: Any) -> ObjectRef[None]:
+        return self._hold(self._real.submit, template, detached(args), *rest)
 
     def kill(self, *arguments: Any) -> ObjectRef[None]:
         return self._hold(self._real.kill, *arguments)

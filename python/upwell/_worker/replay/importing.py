@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import process
-from upwell._core.recording import Excuse, site_of
+from upwell._core.recording import Exemption, site_of
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.replay import native_reads
 
@@ -51,8 +51,8 @@ def install() -> None:
 
     def enter(self: Any) -> None:
         real_enter(self)
-        self.upwell_excuse = Nondeterminism.set_excuse(Excuse.LOADING)
-        Nondeterminism.set_excuse(max(self.upwell_excuse, Excuse.LOADING))
+        self.upwell_exemption = Nondeterminism.set_exemption(Exemption.LOADING)
+        Nondeterminism.set_exemption(max(self.upwell_exemption, Exemption.LOADING))
         if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
             self.upwell_reads = native_reads.unseen()
             self.upwell_reads.__enter__()
@@ -73,7 +73,7 @@ def install() -> None:
             _pass_to(self.upwell_importer)
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
-        Nondeterminism.set_excuse(self.upwell_excuse)
+        Nondeterminism.set_exemption(self.upwell_exemption)
         real_exit(self, *args)
         if _importers.done and not _importers.ids:
             done, _importers.done = _importers.done, {}

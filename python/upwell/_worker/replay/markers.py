@@ -18,7 +18,7 @@ from os import stat as status_of
 from typing import Any
 
 from upwell._core.process import process, thread
-from upwell._core.recording import excused, recall, record, site_of
+from upwell._core.recording import exempted, recall, record, site_of
 from upwell._native import AppendRun, InputStream, Recorder
 from upwell._worker.replay import children, notices
 
@@ -48,7 +48,7 @@ class _Step:
         self.asked: set[str] = set()
         """Since the last change to anything else."""
         self.restores_at_look: dict[str, int] = {}
-        """How often the process had gone on from a cut when it last looked at each of those."""
+        """How often the process had gone on from an output snapshot when it last looked at each of those."""
         self.changed: set[str] = set()
         self.spent: set[str] = set()
         """Each can be no marker, since other changes may rest on what was found there."""
@@ -254,7 +254,7 @@ def around_command() -> Iterator[None]:
             Recorder.save(has_marker=True)
 
 
-@excused
+@exempted
 def _state_of(path: str) -> object:
     """A folder may gain other files, unless it was listed."""
     with contextlib.suppress(OSError, ValueError):

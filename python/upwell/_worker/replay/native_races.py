@@ -24,7 +24,7 @@ def _work_item() -> bytes:
 
 
 def note_threads() -> None:
-    """Some have run, and the work item has cuts for their sake."""
+    """Some have run, and the work item has output snapshots for their sake."""
     global _noticed_in, _is_race_new
     _noticed_in, _is_race_new = _work_item(), True
     AppendRun.revoke_permits()
@@ -40,7 +40,7 @@ def have_threads_run() -> bool:
 
 
 def has_other_bytes(site: int, checksum: int) -> bool:
-    """Only the first checksum after a race is news, for whose sake an append would wait for a cut."""
+    """Only the first checksum after a race is news, for whose sake an append would wait for an output snapshot."""
     global _is_race_new
     if not _are_writes_compared():
         return False

@@ -1,7 +1,7 @@
 """Notices that an actor's call has read a file by way of C, as SQLite, HDF5 and image decoders do.
 
 Nothing can record what such code reads, but the kernel counts the bytes that each thread has read. That serves where
-there is no net. It misses a map and a library's own threads, so to open a file is noticed too.
+there is no interception. It misses a map and a library's own threads, so to open a file is noticed too.
 """
 
 from __future__ import annotations
@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import process
-from upwell._core.recording import Excuse, excused
+from upwell._core.recording import Exemption, exempted
 from upwell._native import Nondeterminism, Recorder
 
 _WAKE_UP_BYTES = 8
@@ -49,7 +49,7 @@ class NativeReads:
             self.take_bytes()
             self._counted_bytes -= earlier_bytes
 
-    @excused
+    @exempted
     def take_bytes(self) -> int:
         """Since last time."""
         if self.counters is None:
@@ -69,12 +69,12 @@ class NativeReads:
 
 @contextlib.contextmanager
 def openings_ignored() -> Iterator[None]:
-    had_read, excuse = Nondeterminism.replace_has_read(False), Nondeterminism.set_excuse(Excuse.ALL)
+    had_read, exemption = Nondeterminism.replace_has_read(False), Nondeterminism.set_exemption(Exemption.ALL)
     try:
         yield
     finally:
         Nondeterminism.replace_has_read(had_read)
-        Nondeterminism.set_excuse(excuse)
+        Nondeterminism.set_exemption(exemption)
 
 
 def unseen() -> contextlib.AbstractContextManager[None]:
@@ -85,7 +85,7 @@ def unseen() -> contextlib.AbstractContextManager[None]:
 
 
 def _open_counters() -> int | None:
-    if Nondeterminism.has_net():  # That sees each read, and can tell the engine's own from the work item's.
+    if Nondeterminism.has_interception():  # That sees each read, and can tell the engine's own from the work item's.
         return None
     try:
         with out_of_the_way():

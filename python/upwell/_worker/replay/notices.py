@@ -8,9 +8,9 @@ from upwell._worker.replay import disks
 def refuse(topic: str, reason: str, *, step: bytes | None = None) -> None:
     """Call it before a recovery makes a change again, or makes up what has been lost.
 
-    The work goes on from a cut in reserve if it has one. Otherwise a task or an open call raises `NondeterminismError`,
-    and the call's actor lives. In both cases this never returns. It does, with a warning, for a call that has been
-    answered, for a thread that is in no step, and with `on_divergence="warn"`.
+    The work goes on from an output snapshot in reserve if it has one. Otherwise a task or an open call raises
+    `NondeterminismError`, and the call's actor lives. In both cases this never returns. It does, with a warning, for a
+    call that has been answered, for a thread that is in no step, and with `on_divergence="warn"`.
 
     `reason` is a clause: "its child came to changes that it had made before". A thread of the engine names the `step`.
     """

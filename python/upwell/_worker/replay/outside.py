@@ -47,7 +47,7 @@ _RUNNERS = (
     "/task_context.py",
 )
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
-_GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
+_WRAPPERS = "_open_object", "_open_raw", "_run_command", "_write_array"
 """Shims that leave it to another to make the request."""
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
 _MAX_GAP_S = 0.5
@@ -66,8 +66,8 @@ _askers: set[bytes | None] = set()
 """Up to two of the overlapping calls that have used the outside since the last save. A replay of one would see what
 another goes on to change."""
 restores = 0
-"""How often this process has gone on from a cut."""
-is_cut_in_reserve = False
+"""How often this process has gone on from an output snapshot."""
+is_output_snapshot_in_reserve = False
 
 
 class _Begun(NamedTuple):
@@ -202,7 +202,8 @@ class Request:
         return self._outcome
 
     def begin(self, intent: Any = None) -> bool:
-        """Returns whether the process has gone on from a cut meanwhile. The change may then have been made."""
+        """Returns whether the process has gone on from an output snapshot meanwhile. The change may then have been
+        made."""
         earlier = restores
         if not self.was_begun:
             if has_raced() and not (self._path and disks.is_remade(self._path)):
@@ -306,7 +307,7 @@ def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
 def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, follows_up: bool = False) -> None:
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
     has_marker = prepare_save(path, is_done=is_done, waits=waits)
-    # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
+    # A replay's scratch is no new change. To turn to an output snapshot for it would leave it lying.
     follows_up = follows_up or bool(path and disks.is_remade(path))
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
 
@@ -347,7 +348,7 @@ def _is_asked_by_user() -> bool:
 
 
 def doubt_changes_ahead() -> bool:
-    """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve.
+    """Those that are logged may hold what a task has now read afresh. It goes on from any output snapshot in reserve.
 
     If there was none the first time, a later one is this very attempt's. Returns whether it has told the node."""
     global _doubted
@@ -443,7 +444,7 @@ def asker(depth: int = 1, *, even_unlogged: bool = False) -> tuple[FrameType, Au
     if not Recorder.is_recording() and not even_unlogged:
         return None
     frame = caller = sys._getframe(depth).f_back
-    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name in _GO_BETWEENS):
+    while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name in _WRAPPERS):
         if frame.f_code.co_filename.endswith(_SOURCE_READERS):
             return None
         frame = frame.f_back
@@ -468,7 +469,7 @@ def note_stray_change() -> None:
     reply is given a checkpoint. So it is if the thread still has an input log, since it may go on from there without
     one."""
     actor = process.actor
-    is_covered = CoveredChanges.was_covered() and not is_cut_in_reserve
+    is_covered = CoveredChanges.was_covered() and not is_output_snapshot_in_reserve
     if actor and not actor.overlap and ((is_stray() and not is_covered) or _is_librarys_input_stream()):
         Nondeterminism.note()
 

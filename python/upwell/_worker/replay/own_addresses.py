@@ -1,7 +1,7 @@
 """An actor's replay makes its connections again, from other ports, and its code may write those to a log.
 
-That is no difference: to turn to a cut for it would reset the connections. So what is written is compared with the
-first run's addresses in their place. A listener's port does count, since others may find it by that file.
+That is no difference: to turn to an output snapshot for it would reset the connections. So what is written is compared
+with the first run's addresses in their place. A listener's port does count, since others may find it by that file.
 """
 
 from __future__ import annotations

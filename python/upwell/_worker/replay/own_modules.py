@@ -8,11 +8,11 @@ import sys
 import zlib
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core import heritage
+from upwell._core import inherited_context
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, site_of
 from upwell._core.sources import importer, layers, ownership, scripts
-from upwell._core.sources.importer import Layer, Manner
+from upwell._core.sources.importer import Layer, LoadMode
 from upwell._core.sources.late import LateModules
 from upwell._native import Recorder
 from upwell._worker.patching import sites
@@ -62,7 +62,7 @@ def enter(attachment: Attachment) -> None:
         importer.on_load, made.on_write = note_load, note_written
         sys.meta_path.append(_late)
         importer.prefer_drivers_modules()
-        when_imported("multiprocessing.process", heritage.pass_on)
+        when_imported("multiprocessing.process", inherited_context.pass_on)
         for spawner in _SPAWNERS:
             when_imported(spawner, _pass_on_to_children)
 
@@ -102,10 +102,10 @@ def is_foreseen(file: str, program: Program) -> bool:
     return is_sent and importer.loaded.get(file) == importer.kept_source(file)
 
 
-def note_load(name: str, file: str, source: bytes, manner: Manner | None = None) -> None:
+def note_load(name: str, file: str, source: bytes, mode: LoadMode | None = None) -> None:
     if (process.actor or not process.task) and not ownership.is_unpacked(file):
         earlier = _unforeseen.pop(name, None)
-        has_name = manner is not Manner.BY_PATH or importer.absolute(ownership.file_of(sys.modules.get(name))) == file
+        has_name = mode is not LoadMode.BY_PATH or importer.absolute(ownership.file_of(sys.modules.get(name))) == file
         if process.is_script and has_name:
             before = zlib.decompress(earlier[1]) if earlier else importer.kept_source(file)
             if before not in (None, source):
@@ -135,8 +135,8 @@ def run_kept(module: ModuleType, file: str) -> bool:
     return source is not None
 
 
-def _choose(name: str, file: str, manner: Manner) -> bytes | None:
-    if manner is not Manner.IMPORT or not _late or not answers_for(file):
+def _choose(name: str, file: str, mode: LoadMode) -> bytes | None:
+    if mode is not LoadMode.IMPORT or not _late or not answers_for(file):
         return None
     if (source := importer.kept_source(file)) is None:
         source = _late.source_of(name, file)
@@ -155,7 +155,7 @@ def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
     is_past = Recorder.is_recording() and (Recorder.is_replaying() or (thread.run and thread.run.finished))
     if is_past or (now := importer.read(file)) in (None, first):
         return first
-    # A declared task has what its driver had written when it was submitted, and a re-run must have the same.
+    # A deterministic task has what its driver had written when it was submitted, and a re-run must have the same.
     if not late.is_written(file, counts_driver=Recorder.is_recording()) and _compiles(first):
         trouble = f"imports {file} as this program first had it, though it has changed. `reload` takes the new version."
         notices.warn(file, trouble)

@@ -1,5 +1,5 @@
 """No record has the order in which threads change the memory that they share. So a work item that has had two gets
-cuts.
+output snapshots.
 
 The one exception is a *waiter*: a thread that a task's own code keeps in order to wait for refs, and that hands each
 result over by releasing a lock. Whoever waits for that lock cannot tell when it woke.
@@ -57,7 +57,7 @@ def note() -> None:
 
 
 def is_harmless(thread: threading.Thread) -> bool:
-    """tqdm's only draws progress bars again. A queue's feeder only writes to a pipe, which the net sees."""
+    """tqdm's only draws progress bars again. A queue's feeder only writes to a pipe, which interception sees."""
     return thread.name.startswith(("upwell", "QueueFeederThread")) or type(thread).__module__ == "tqdm._monitor"
 
 
@@ -124,7 +124,7 @@ def end_thread() -> None:
 
 def _begin_racer() -> None:
     _here.is_programs = True
-    if process.actor is None:  # An actor's cuts never end.
+    if process.actor is None:  # An actor's output snapshots never end.
         Races.follow_thread()
 
 

@@ -26,7 +26,8 @@ def was_begun(site: int) -> bool:
 
 
 def note_begun(site: int) -> None:
-    """A save must follow, ahead of the deed. That takes a cut along if the deed may show nondeterminism."""
+    """A save must follow, ahead of the deed. That takes an output snapshot along if the deed may show
+    nondeterminism."""
     markers.refuse_if_forgotten(site)
     markers.note_lasting(site, is_logged=False)
     Nondeterminism.take_for_draw()
@@ -34,21 +35,23 @@ def note_begun(site: int) -> None:
 
 
 def save_ahead(*, is_change: bool) -> bool:
-    """Of a request. Returns whether the process has gone on from that save's cut, so that it may have been sent."""
+    """Of a request. Returns whether the process has gone on from that save's output snapshot, so that it may have been
+    sent."""
     earlier = outside.restores
     outside.save_news(only_reads=not is_change)
     return outside.restores != earlier
 
 
 def doubt() -> None:
-    """It returns only if the work item has no cut in reserve."""
+    """It returns only if the work item has no output snapshot in reserve."""
     TaskContext(attached().session).report_doubt()
     outside.save(is_done=False)
     attached().session.flush()  # A save that has nothing to send does not wait for the node.
 
 
 def turn_to_reserve() -> None:
-    """For a replay that has said something else than the log has. If nondeterminism may be why, a cut knows better."""
+    """For a replay that has said something else than the log has. If nondeterminism may be why, an output snapshot
+    knows better."""
     if Recorder.has_changes_ahead() and (Nondeterminism.take_for_draw() or outside.has_raced()):
         doubt()
 
@@ -59,7 +62,8 @@ def differs(place: int, *parts: object) -> bool:
 
 
 def refuse_second_version() -> None:
-    """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
+    """The same for one that `differs`. If there is no output snapshot the work item fails, since the other side would
+    get both."""
     open_transactions.refuse_if_afresh()
     turn_to_reserve()
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
@@ -82,7 +86,8 @@ def allow(what: str) -> None:
 
 
 class AcrossRestore:
-    """Swallows the error of a request whose connection a restore from a cut has reset, so that it can be made again."""
+    """Swallows the error of a request whose connection a restore from an output snapshot has reset, so that it can be
+    made again."""
 
     def __init__(self, change: str | None, can_repeat: bool) -> None:
         self._change, self._can_repeat, self._restores = change, can_repeat, outside.restores

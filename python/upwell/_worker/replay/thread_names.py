@@ -56,7 +56,8 @@ def _record_prefix(module: Any) -> None:
 
 
 def _record_name_in_pool() -> None:
-    """A task is told the truth, since it may keep things under that name, and has cuts in case its replay differs.
+    """A task is told the truth, since it may keep things under that name, and has output snapshots in case its replay
+    differs.
 
     In a script, and in the first release, a piece of work is told of the thread that it first had.
     """

@@ -53,8 +53,8 @@ class Halt:
     has_raised = is_forced = _is_timed = False
     stops_short = False
     """It does not begin the instruction in which it was last preempted."""
-    is_last_cut = False
-    """If this process crashes too, no other goes on from a cut."""
+    is_last_output_snapshot = False
+    """If this process crashes too, no other goes on from an output snapshot."""
     is_echo_due = False
     """Its node does not know that it was interrupted before a recovery, and will say once more that it is cancelled."""
 
@@ -67,11 +67,11 @@ class Halt:
         """One of the call's tasks is about to run. Those may have been why it failed, so they get one more process."""
         if self._tasks_life is None:
             self._tasks_life = _restorations.count
-            Recorder.save()  # So the cut from which the next process goes on knows of this one.
+            Recorder.save()  # So the output snapshot from which the next process goes on knows of this one.
         return self.has_crashed_again()
 
     def has_crashed_again(self) -> bool:
-        return self.is_last_cut or self._tasks_life not in (None, _restorations.count)
+        return self.is_last_output_snapshot or self._tasks_life not in (None, _restorations.count)
 
     def is_due(self, logical_thread: LogicalThread | None) -> bool:
         if self.has_raised or self.is_forced:
@@ -187,7 +187,7 @@ class Halt:
 
 
 class TaskHalt(Halt):
-    """For a task of a failed call, which a cut has found between two awaits."""
+    """For a task of a failed call, which an output snapshot has found between two awaits."""
 
     is_forced = True
 
@@ -243,13 +243,13 @@ def end() -> None:
 
 
 def expect(calls: list[bytes]) -> None:
-    """The process has come back from a cut, and its node is about to have these calls unwound.
+    """The process has come back from an output snapshot, and its node is about to have these calls unwound.
 
     Each is named once for every worker that has been given it.
     """
     for step in calls:
         halt = halt_of(_restorations.task_context, step)
-        halt.is_forced, halt.is_last_cut = True, calls.count(step) > 1
+        halt.is_forced, halt.is_last_output_snapshot = True, calls.count(step) > 1
         if (
             process.actor
             and process.actor.background
@@ -259,7 +259,8 @@ def expect(calls: list[bytes]) -> None:
 
 
 def halt_suspects() -> None:
-    """For the same process, before its threads go on. A cut may have found a coroutine on its way to a crash."""
+    """For the same process, before its threads go on. An output snapshot may have found a coroutine on its way to a
+    crash."""
     if process.actor and process.actor.background:
         for logical_thread in list(process.actor.background.turns.logical_threads.values()):
             if logical_thread.loop:

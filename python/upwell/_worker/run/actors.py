@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._core import attached_segments, ref_futures
 from upwell._core.process import process, thread
 from upwell._core.ray_libraries import has_own_recovery
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._core.serialization import forwarded
 from upwell._native import ChildMaps, CoveredChanges, Nondeterminism, Races, Recorder, Restore, Run, TaskContext
 from upwell._remote.extras import EVERY_CALL, is_async
@@ -35,7 +35,7 @@ from upwell._worker.run.restarts import RestartReport
 from upwell._worker.steps.task_context import complete
 
 if TYPE_CHECKING:
-    from upwell._core.likeness import Likeness
+    from upwell._core.structural_diff import Leaf
     from upwell._native import Incoming, Outgoing, PastTurns
     from upwell._worker.checkpoint.pickle.actor_state import Checkpointer
     from upwell._worker.checkpoint.pickle.replies import Watch
@@ -63,9 +63,10 @@ class ActorInstance:
     """The last call that has asked for savepoints."""
     has_unsaved_nondeterminism = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
-    has_cuts_for_call = False
-    """It has asked for pickles, and has turned to cuts only until one goes with the running call's reply."""
-    is_replying = has_begun_hooks = has_turned_to_cuts = _has_named_cost = _expects_farewell = False
+    has_output_snapshots_for_call = False
+    """It has asked for pickles, and has turned to output snapshots only until one goes with the running call's
+    reply."""
+    is_replying = has_begun_hooks = has_turned_to_output_snapshots = _has_named_cost = _expects_shutdown_hook = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -105,7 +106,7 @@ class ActorInstance:
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
         self.settle_in(settings)
         may_pickle = self.uses_pickles() or self.saves_every_call
-        excused(self.checkpointer.begin)(uses_pickles=may_pickle and not settings.keeps_no_history)
+        exempted(self.checkpointer.begin)(uses_pickles=may_pickle and not settings.keeps_no_history)
         if settings.deterministic:
             # Its replies are shown before anything of its own is saved, so it draws on its program's entropy.
             randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
@@ -125,15 +126,15 @@ class ActorInstance:
             # RLlib gives a runner its weights back only once a call has failed, and none may have been in flight.
             self._restart = None if decode(settings.interface).options.get("max_task_retries") else RestartReport(cls)
 
-    @excused
+    @exempted
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
         self.saves_every_call = settings.checkpoint in EVERY_CALL
-        self.is_unseen = not (Nondeterminism.has_net() or self.saves_every_call)
-        """Without the net, any call may have read a clock in native code, or been sent something."""
-        has_cuts = self.may_have_cuts() and not self._stage.snapshots.obstacle()
-        if self.recovered and not (has_cuts or settings.keeps_no_history or settings.deterministic):
-            CoveredChanges.note_recovery_without_cuts(self.driver)
+        self.is_unseen = not (Nondeterminism.has_interception() or self.saves_every_call)
+        """Without interception, any call may have read a clock in native code, or been sent something."""
+        has_output_snapshots = self.may_have_output_snapshots() and not self._stage.snapshots.obstacle()
+        if self.recovered and not (has_output_snapshots or settings.keeps_no_history or settings.deterministic):
+            CoveredChanges.note_recovery_without_output_snapshots(self.driver)
         if not settings.keeps_no_history:
             adopt_threads(self.cls, None if settings.deterministic else lambda: self.get_background().turns)
         if concurrency := settings.concurrency:
@@ -148,7 +149,7 @@ class ActorInstance:
             return step in self.background.turns.script.parts
         return any(step in piece for order in self._past for piece in order.pieces)
 
-    @excused
+    @exempted
     def get_background(self) -> Background:
         if self.background is None:
             from upwell._worker.run.background import Background
@@ -158,7 +159,7 @@ class ActorInstance:
             self._past.clear()
             has_only_loops = bool(self.settings.concurrency and self.settings.concurrency.is_async)
             Races.set_has_any(Races.has_any() or not has_only_loops)
-            self._stage.snapshots.cuts.await_escapes()
+            self._stage.snapshots.output_snapshots.await_escapes()
             if self.saves_every_call:
                 escapes.note("it has asked to be saved with every call", lasts=True)
             if not process.is_script and identities.sees_past_turns(self.cls):
@@ -180,9 +181,9 @@ class ActorInstance:
 
     def note_open_files(self) -> None:
         """Ahead of a reply. Without hooks, it would otherwise be killed when its last handle goes."""
-        if not self._expects_farewell and buffers.is_any_unfinished(self._instance):
-            TaskContext(self._loaded.attachment.session).expect_farewell()
-            self._expects_farewell = True
+        if not self._expects_shutdown_hook and buffers.is_any_unfinished(self._instance):
+            TaskContext(self._loaded.attachment.session).expect_shutdown_hook()
+            self._expects_shutdown_hook = True
 
     def clean_up(self) -> None:
         """For an actor that ends in good order. One whose last handle has gone has run its hooks as a call."""
@@ -192,7 +193,7 @@ class ActorInstance:
         if not self.has_begun_hooks:
             self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
         atexit._run_exitfuncs()
-        if self._expects_farewell or buffers.is_any_unfinished(self._instance):
+        if self._expects_shutdown_hook or buffers.is_any_unfinished(self._instance):
             commands = consumers.find()
             self._finalise_attributes(buffers.open_files())
             buffers.finish(commands)
@@ -274,12 +275,12 @@ class ActorInstance:
     def note_functions(self, arguments: Iterable[Any]) -> None:
         self.checkpointer.note_functions(arguments)
 
-    def likenesses(self) -> dict[str, Likeness]:
+    def leaves(self) -> dict[str, Leaf]:
         """Of the plain data in the instance and in its class."""
-        from upwell._core.likeness import likenesses  # Only a drill needs it.
+        from upwell._core.structural_diff import leaves  # Only a drill needs it.
 
         shared = types.SimpleNamespace(**{name: it for name, it in vars(self.cls).items() if not name.startswith("__")})
-        return likenesses("self", self._instance, set()) | likenesses(self.cls.__name__, shared, set())
+        return leaves("self", self._instance, set()) | leaves(self.cls.__name__, shared, set())
 
     def uses_pickles(self) -> bool:
         """An image is whole by construction. A pickle may not be, so it is only for those who ask, and for a GPU."""
@@ -287,32 +288,36 @@ class ActorInstance:
             return True
         return self._asks_for_pickles() or (bool(self._why_no_image) and self.settings.checkpoint != "snapshot")
 
-    def may_have_cuts(self) -> bool:
+    def may_have_output_snapshots(self) -> bool:
         """One that has been written to be pickled expects its hooks to bring it back."""
         if not hasattr(self, "settings") or self.settings.keeps_no_history or self.settings.deterministic:
             return False
-        return not ((self._asks_for_pickles() and not self.has_turned_to_cuts) or self.uses_gpu)
+        return not ((self._asks_for_pickles() and not self.has_turned_to_output_snapshots) or self.uses_gpu)
 
-    def turn_to_cuts(self) -> None:
+    def turn_to_output_snapshots(self) -> None:
         """No replay would give its reply, and no pickle could be made.
 
-        Cuts would slow every call of one with threads, so that turns to them only for a draw, which is sure to differ.
+        Output snapshots would slow every call of one with threads, so that turns to them only for a draw, which is sure
+        to differ.
         """
         if self.background is None or Nondeterminism.has_drawn():
-            self.allow_cuts()
-        self._stage.snapshots.cuts.begin(is_needed=True)
+            self.allow_output_snapshots()
+        self._stage.snapshots.output_snapshots.begin(is_needed=True)
 
-    def allow_cuts(self) -> None:
+    def allow_output_snapshots(self) -> None:
         """Though it may have asked for pickles. A class that saves itself may have a secret."""
-        self.has_turned_to_cuts, self.has_cuts_for_call = not hasattr(self.cls, "__upwell_save__"), False
+        self.has_turned_to_output_snapshots, self.has_output_snapshots_for_call = (
+            not hasattr(self.cls, "__upwell_save__"),
+            False,
+        )
 
-    def allow_cuts_for_call(self) -> None:
+    def allow_output_snapshots_for_call(self) -> None:
         """The running call is about to show a draw, which no pickle could hold until its reply."""
-        if hasattr(self, "settings") and self._asks_for_pickles() and not self.has_turned_to_cuts:
-            self.allow_cuts()
-            self._stage.snapshots.cuts.begin(is_needed=True)
-            self.has_turned_to_cuts &= self._stage.snapshots.cuts.have_begun()
-            self.has_cuts_for_call = self.has_turned_to_cuts and self.background is None
+        if hasattr(self, "settings") and self._asks_for_pickles() and not self.has_turned_to_output_snapshots:
+            self.allow_output_snapshots()
+            self._stage.snapshots.output_snapshots.begin(is_needed=True)
+            self.has_turned_to_output_snapshots &= self._stage.snapshots.output_snapshots.have_begun()
+            self.has_output_snapshots_for_call = self.has_turned_to_output_snapshots and self.background is None
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)
@@ -371,7 +376,7 @@ class ActorInstance:
         if not self.uses_pickles():
             self.inputs.note_size(_IMAGE_BYTES)
             self.watch = None if self.overlap else self.checkpointer.watch(self._instance)
-        # A declared constructor can be run again, so a program that makes many actors waits for no copies.
+        # A deterministic constructor can be run again, so a program that makes many actors waits for no copies.
         return self.uses_pickles() and not run.deterministic
 
     def save_for_reply(self, *, is_precaution: bool = False) -> Outgoing | None:
@@ -399,12 +404,12 @@ class ActorInstance:
                 self.is_replying = False
             if self._has_paused_collector:
                 self._resume_collector()
-        if self.saves_every_call and not (self.background and self._stage.snapshots.cuts.can_be_had()):
+        if self.saves_every_call and not (self.background and self._stage.snapshots.output_snapshots.can_be_had()):
             return self._pickle_for_lack_of_image()
         return None
 
     def _pickle_for_lack_of_image(self) -> Outgoing | None:
-        """If that fails too, it is left to its cuts."""
+        """If that fails too, it is left to its output snapshots."""
         self._why_no_image = "something is in the way"
         if checkpoint := self.save():
             self.warn("every-call", "can have no snapshot just now, so it is pickled with each reply until it can.")
@@ -419,12 +424,12 @@ class ActorInstance:
         run = thread.run
         return (None,) if run and self.has_images_with_replies() and self._stage.snapshots.with_reply(run) else None
 
-    @excused
+    @exempted
     def save(self) -> Outgoing | None:
         if self.settings.keeps_no_history or self.has_begun_hooks:
             self.inputs.is_saveable = False
             return None
-        if self.overlap and not self.overlap.await_lull():
+        if self.overlap and not self.overlap.quiesce():
             return None
         try:
             checkpoint = self._pickle(None)

@@ -25,8 +25,8 @@ _SIGNAL = signal.SIGRTMIN + 3
 _RETRY_S = 0.01
 # A signal that comes just before a sleep begins is not handled until that ends. This one only ends it,
 # and gives native code's handlers a place to run.
-_NUDGE = signal.SIGRTMIN + 4
-_NUDGE_DELAYS_S = 0.05, 0.5, 5.0
+_CANCEL_SIGNAL = signal.SIGRTMIN + 4
+_CANCEL_SIGNAL_DELAYS_S = 0.05, 0.5, 5.0
 _WHOLE = ENTERING, *PAUSING
 
 
@@ -67,10 +67,10 @@ def listen(task_context: TaskContext) -> None:
         (handled := _thread.allocate_lock()).acquire()
         unhandled.append(handled)
         signal.pthread_kill(main_thread, _SIGNAL)
-        for delay_s in _NUDGE_DELAYS_S:
+        for delay_s in _CANCEL_SIGNAL_DELAYS_S:
             if handled.acquire(timeout=delay_s):
                 return
-            signal.pthread_kill(main_thread, _NUDGE)
+            signal.pthread_kill(main_thread, _CANCEL_SIGNAL)
 
     def interrupt(step: bytes) -> None:
         if (actor := process.actor) is None:
@@ -95,8 +95,8 @@ def listen(task_context: TaskContext) -> None:
 
     report_unraisable, sys.unraisablehook = sys.unraisablehook, handle_unraisable
     signal.signal(_SIGNAL, raise_if_cancelled)
-    signal.signal(_NUDGE, lambda *_: Nondeterminism.admit_signals())
-    Nondeterminism.postpone_handlers(_NUDGE)
+    signal.signal(_CANCEL_SIGNAL, lambda *_: Nondeterminism.admit_signals())
+    Nondeterminism.postpone_handlers(_CANCEL_SIGNAL)
     task_context.on_cancel(interrupt)
 
 

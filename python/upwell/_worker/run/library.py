@@ -35,7 +35,7 @@ class Loaded(NamedTuple):
     attachment: Attachment
     path: list[str]
     captures: Captures | None
-    likeness: bytes
+    fingerprint: bytes
     """The same for twins."""
     inheritance: Inheritance | None
     """None for an actor's class, which has a new process."""
@@ -96,7 +96,7 @@ class Library:
             attachment = Attachment(self._session, parcel.program)
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
-            likeness = self._make_room(parcel)
+            fingerprint = self._make_room(parcel)
             unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)
             if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
@@ -104,7 +104,7 @@ class Library:
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
             inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)
-            loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
+            loaded = Loaded(code, attachment, parcel.path, captures, fingerprint, inheritance)
             _remember(self._by_content, content, loaded)
             self._unlooked = (self._unlooked & self._by_content.keys()) | {content}
         elif isinstance(loaded.target, type):  # `for_run` sees to a function's, if need be.
@@ -133,14 +133,14 @@ class Library:
         for piece in stream, *buffers:
             hashed.update(piece)
             size += len(piece)
-        likeness = hashed.digest()
-        twins = [loaded for loaded in list(self._by_content.values()) if loaded.likeness == likeness]
+        fingerprint = hashed.digest()
+        twins = [loaded for loaded in list(self._by_content.values()) if loaded.fingerprint == fingerprint]
         dropped = set(map(id, twins[: 1 - max(_MIN_TWINS, _TWINS_BYTES // size)]))
         for cache in self._by_id, self._by_content:
             for key, loaded in list(cache.items()):
                 if id(loaded) in dropped:
                     cache.pop(key, None)
-        return likeness
+        return fingerprint
 
     def hold_leaked(self, captures: Captures) -> None:
         """Call before a task of that code finishes, since nothing else may hold its refs afterwards."""

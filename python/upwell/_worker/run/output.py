@@ -25,7 +25,7 @@ _LINE_LIMIT_BYTES = 64 << 10
 _MAX_COUNTED_STEPS = 4096
 
 _savepoints_left = 3
-"""Most libraries draw once, and cuts would slow every later output. But a savepoint stalls its print."""
+"""Most libraries draw once, and output snapshots would slow every later output. But a savepoint stalls its print."""
 
 
 class Output:
@@ -68,7 +68,7 @@ class Output:
                 self._send(stream, rest)
 
     def _send(self, stream: _Stream, data: bytes) -> None:
-        is_drawn, driver = needs_cut(), thread.run.driver if thread.run else self.driver
+        is_drawn, driver = needs_output_snapshot(), thread.run.driver if thread.run else self.driver
         source = f"{self.owner or thread.label or 'worker'} pid={os.getpid()}"
         outside.send_background_inputs()
         text = data.decode(errors="replace")
@@ -98,7 +98,7 @@ def counts_alike(run: Run) -> bool:
     return not ((actor := process.actor) and actor.marked_run is run and actor.recovered and actor.uses_pickles())
 
 
-def needs_cut() -> bool:
+def needs_output_snapshot() -> bool:
     """Whether the next print may show what native code has drawn. The process may be a restored one by then."""
     global _savepoints_left
     if not Nondeterminism.take_draw_for_print():
@@ -108,7 +108,7 @@ def needs_cut() -> bool:
         Nondeterminism.save_ahead()
         if not Nondeterminism.has_drawn():
             return False
-    process.begin_cuts()
+    process.begin_output_snapshots()
     return True
 
 

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell._core import errors, measures, recording
 from upwell._core.process import process, thread
-from upwell._core.recording import Excuse, unrecorded
+from upwell._core.recording import Exemption, unrecorded
 from upwell._core.submission import unpack
 from upwell._native import (
     Checkpoint,
@@ -29,7 +29,7 @@ from upwell._native import (
     exit_as_c_does,
     run_c_exit_handlers,
 )
-from upwell._remote.extras import Manner
+from upwell._remote.extras import CallOptions
 from upwell._remote.interface import ActorExit
 from upwell._worker import drill
 from upwell._worker.checkpoint.image import restoring
@@ -55,7 +55,7 @@ if TYPE_CHECKING:
     from upwell._worker.steps.task_context import Opened, Outcome
 
 
-_set_excuse = Nondeterminism.set_excuse
+_set_exemption = Nondeterminism.set_exemption
 _EXIT_HANDLERS_S = 30.0
 
 
@@ -80,7 +80,7 @@ class Worker:
             self._orders = self._probe = probe.Probe(self._session, logbook)
         self.snapshots = Snapshotter(self._session)
         if self._probe:
-            self._probe.cuts = self.snapshots.cuts
+            self._probe.output_snapshots = self.snapshots.output_snapshots
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         self._tasks = Tasks(self._session, self._library, self._output, self.snapshots)
         interruptions.listen(self._task_context)
@@ -218,7 +218,7 @@ class Worker:
         kind, digest_of, checkpoint, begin = run.kind, None, None, None
         if run.gpus:
             gpus.use(list(run.gpus))
-            if kind == "task" and not Manner.decode(run.manner).max_calls:
+            if kind == "task" and not CallOptions.decode(run.call_options).max_calls:
                 self._task_context.retire()
         results: list[Outgoing | Failure]
         try:
@@ -240,8 +240,8 @@ class Worker:
                         opened = label, returns, args, needed
                 if "torch" in sys.modules:
                     randomness.begin_step()
-                _set_excuse(Excuse.NONE)
-                if run.manner is None and process.mender is None:
+                _set_exemption(Exemption.NONE)
+                if run.call_options is None and process.mender is None:
                     positional, keywords = unpack(args, needed)
                     if begin:
                         begin(positional, keywords)
@@ -259,7 +259,7 @@ class Worker:
         except BaseException as error:
             results, digest_of = [self._failure_of(run, label, error)] * returns, FAILED
         finally:
-            _set_excuse(Excuse.ALL)
+            _set_exemption(Exemption.ALL)
 
         if unwinding.halts:
             unwinding.end()
@@ -280,16 +280,16 @@ class Worker:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
         self._orders.finish(results, checkpoint, digest_of)
-        if actor is not None and self.snapshots.cuts.ident:
+        if actor is not None and self.snapshots.output_snapshots.ident:
             self._await_reply(actor)
 
     def _prepare(self, run: Run, opened: Opened, function: object, begin: Begin | None) -> TaskRun:
         task_run = TaskRun(self._session, run, opened)
         task_run.begin = begin
-        if task_run.manner.saves_every_output:
-            self.snapshots.cuts.begin(is_needed=True)
-            recording.note_unrecorded(run.id)  # So that its changes to files rest on cuts too.
-        self._count_call(function, task_run.manner.max_calls)
+        if task_run.call_options.saves_every_output:
+            self.snapshots.output_snapshots.begin(is_needed=True)
+            recording.note_unrecorded(run.id)  # So that its changes to files rest on output snapshots too.
+        self._count_call(function, task_run.call_options.max_calls)
         if process.actor:
             task_run.save_actor = process.actor.save_in_call
         return task_run
@@ -306,10 +306,10 @@ class Worker:
         """Or else a crash in the next call would be counted against this one."""
         if actor.background:
             actor.background.end_order()
-        self.snapshots.cuts.gate.settle()
-        if actor.has_cuts_for_call and actor.background is None:
-            self.snapshots.cuts.end_call()
-            actor.has_turned_to_cuts = actor.has_cuts_for_call = False
+        self.snapshots.output_snapshots.gate.settle()
+        if actor.has_output_snapshots_for_call and actor.background is None:
+            self.snapshots.output_snapshots.end_call()
+            actor.has_turned_to_output_snapshots = actor.has_output_snapshots_for_call = False
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls > 0:
@@ -322,7 +322,7 @@ class Worker:
             self._session.exit(f"its constructor could not be run: {errors.exception_of(failed)}")
         gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
-        _set_excuse(Excuse.NONE)
+        _set_exemption(Exemption.NONE)
         if process.mender:
             process.mender.begin(run)
         positional, keywords = unpack(args, needed)

@@ -38,7 +38,7 @@ class Tasks:
         self.left_open: LeftOpen | None = None
         """Once a task has left a file unfinished."""
         self._minds_inheritance = False
-        """The worker has run a task, and may have cuts."""
+        """The worker has run a task, and may have output snapshots."""
         self._captures: Captures | None = None
 
     def begin_first(self, run: Run) -> None:
@@ -62,7 +62,7 @@ class Tasks:
         thread.attachment, self._captures = loaded.attachment, loaded.captures
         self._output.driver = driver = run.driver
         process.task = label, driver, run.max_retries
-        self._snapshots.cuts.task = run
+        self._snapshots.output_snapshots.task = run
         _take_races()
         Races.set_has_any(is_replaying and races.recall_inheritance())
         if is_replaying:
@@ -84,17 +84,19 @@ class Tasks:
 
     def _cover_inheritance(self, loaded: Loaded, has_inherited: bool) -> None:
         _repeat_reads()
-        if self._snapshots.cuts.task and (has_inherited or self._library.inherits_deeper(loaded)):
+        if self._snapshots.output_snapshots.task and (has_inherited or self._library.inherits_deeper(loaded)):
             nondeterminism.trace("Noise: what earlier tasks may have left in this worker")
-            self._snapshots.cuts.begin(is_needed=True, lasts=False)
-            self._snapshots.cuts.overhead.cause = "it may use what an earlier task has left in a global or a cache"
+            self._snapshots.output_snapshots.begin(is_needed=True, lasts=False)
+            self._snapshots.output_snapshots.overhead.cause = (
+                "it may use what an earlier task has left in a global or a cache"
+            )
             races.note_inheritance()
             if not races.waiters:
                 self._count_call()
 
     def _count_call(self) -> None:
         """A savepoint would hold what it has inherited, and is worth its cost once there have been many."""
-        if self._snapshots.cuts.task and not TaskTurns.are_on():
+        if self._snapshots.output_snapshots.task and not TaskTurns.are_on():
             Nondeterminism.before_first_output(self._count_call)
             if self._snapshots.gatherer.is_interested:
                 locks.follow_waits()
@@ -105,7 +107,7 @@ class Tasks:
             self._note_open_files(run)
         if self._snapshots.gatherer.calls:
             self._snapshots.gatherer.end_task()
-        self._snapshots.cuts.end_task()
+        self._snapshots.output_snapshots.end_task()
         randomness.end_task()
         _take_nondeterminism()
         if locks.current or locks.waits:
@@ -127,7 +129,7 @@ class Tasks:
         thread.run = thread.attachment = thread.classes_named = self._captures = None
         unwinding.end()
         self._snapshots.gatherer.end_task()
-        self._snapshots.cuts.end_task()
+        self._snapshots.output_snapshots.end_task()
         randomness.end_task()
         locks.end()
         owned.end_task()
@@ -136,7 +138,7 @@ class Tasks:
     def _note_open_files(self, run: Run) -> None:
         buffers.flush_all()
         if not self.left_open and buffers.is_any_unfinished(None):
-            self._task_context.expect_farewell()
+            self._task_context.expect_shutdown_hook()
             self.left_open = LeftOpen()
         if self.left_open:
             self.left_open.end_task(is_rerun=run.is_rerun)

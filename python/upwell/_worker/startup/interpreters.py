@@ -17,7 +17,7 @@ from upwell._core.errors import value_of
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.interpreters import own_shelf, read_lock
 from upwell._core.process import Attachment, Program, process, thread
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._native import Capturer, Recorder, TaskContext, adopt, make_private_folder
 from upwell._worker.startup.fork_server import Start, expand
 from upwell.exceptions import RuntimeEnvSetupError
@@ -79,7 +79,7 @@ class _Held:
 held: _Held | None = None
 
 
-@excused
+@exempted
 @unrecorded()
 def scout(attachment: Attachment) -> Start:
     """Returns how the fork server is to be started. Work that is being recovered waits rather than fail."""
@@ -115,7 +115,7 @@ def scout(attachment: Attachment) -> Start:
         time.sleep(_RETRY_S)
 
 
-@excused
+@exempted
 @unrecorded()
 def enter(attachment: Attachment, *, is_own_python: bool) -> bool:
     """For any worker but a scout. Returns whether the environment is still there."""

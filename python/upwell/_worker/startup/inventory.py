@@ -20,7 +20,7 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any
 
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._native import Nondeterminism
 
 _LIST, _REMOVED, _FLAGS = ".list", ".removed", ".flags"
@@ -113,13 +113,13 @@ def _raise_flag(folders: Iterable[Path]) -> None:
             os.symlink("-", _flag_of(folder))
 
 
-@excused
+@exempted
 @unrecorded()
 def watch_native_code(folders: Iterable[Path]) -> None:
     Nondeterminism.flag_next_folder_change(list(map(_flag_of, folders)))
 
 
-@excused
+@exempted
 @unrecorded()
 def end_step(folders: Collection[Path], has_children: Callable[[], bool]) -> None:
     global _is_flag_up, _next_lowering_s, _childrens_usage
@@ -142,7 +142,7 @@ def end_step(folders: Collection[Path], has_children: Callable[[], bool]) -> Non
 def watch_for_removals(folders: Collection[Path]) -> None:
     """By Python. A child process may remove anything."""
 
-    @excused
+    @exempted
     @unrecorded()
     def note(removed: Any) -> None:
         with contextlib.suppress(OSError, TypeError):

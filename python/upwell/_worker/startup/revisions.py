@@ -13,7 +13,7 @@ import pickle
 from pathlib import Path
 
 from upwell._core.process import Package
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._core.sources import importer
 
 Modules = dict[str, bytes]
@@ -53,7 +53,7 @@ def remove(folder: Path) -> None:
         file.unlink()
 
 
-@excused
+@exempted
 @unrecorded()
 def _sources() -> dict[str, bytes]:
     modules = {folder: _read(folder, _FIRST) | own for folder, own in _own.items()}

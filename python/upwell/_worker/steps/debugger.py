@@ -19,7 +19,7 @@ from upwell._worker.replay.disks import REPLAY_VARIABLE
 if TYPE_CHECKING:
     from upwell._native import Run
 
-MANNER, _STEP = os.environ[REPLAY_VARIABLE].split()
+MODE, _STEP = os.environ[REPLAY_VARIABLE].split()
 
 
 class Debugger(pdb.Pdb):
@@ -80,7 +80,7 @@ def handle_error(run: Run, error: BaseException) -> None:
     sys.settrace(None)
     with unrecorded():
         os.write(2, errors.user_traceback(error).encode(errors="replace"))
-        if MANNER != "run":
+        if MODE != "run":
             debugger, traceback = Debugger(), _without_engine(error.__traceback__)
             debugger.reset()
             debugger.interaction(None, traceback or error.__traceback__)

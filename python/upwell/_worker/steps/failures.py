@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from upwell._core import errors, unread
 from upwell._core.process import Engine, process
-from upwell._core.recording import excused
+from upwell._core.recording import exempted
 from upwell._native import TaskContext
 from upwell._worker.effects.processes import process_groups
 from upwell._worker.replay import disks, entropy
@@ -49,7 +49,7 @@ def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     if isinstance(error, RuntimeEnvSetupError) and process.actor is None:
         return f"{errors.NO_ENVIRONMENT}: {error}"
     process_groups.replay_if_member_is_lost(error)
-    if run.finished or run.replaying:  # A cut in reserve may have what it made the first time.
+    if run.finished or run.replaying:  # An output snapshot in reserve may have what it made the first time.
         TaskContext(session).report_doubt()
         session.flush()
     _, traceback = errors.summary(error)
@@ -57,7 +57,7 @@ def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     return f"{errors.CONSTRUCTOR_RAISED}:\n{traceback}{hint}"
 
 
-@excused
+@exempted
 def _report(session: Session, run: Run, error: BaseException, kind: str, text: str) -> str:
     """Returns what to tell the user of how to debug it."""
     if disks.is_debugging():

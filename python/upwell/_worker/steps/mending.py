@@ -20,7 +20,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from upwell._core import errors, pauses
 from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
 from upwell._core.process import Attachment, process, thread
-from upwell._core.recording import excused, recall, record, replayed, site_of, unrecorded
+from upwell._core.recording import exempted, recall, record, replayed, site_of, unrecorded
 from upwell._core.sources import importer, ownership
 from upwell._native import Recorder, TaskContext
 from upwell._worker.replay.spawning import pinned
@@ -145,7 +145,7 @@ class Mender:
         key = f"paused:{count}:{site_of(who, type(error).__name__, lines)}"
         return self._sleep(count, why, key, text.encode(errors="replace").decode(), place)
 
-    @excused
+    @exempted
     def _sleep(self, count: int, why: str, key: str, text: str, place: Place | None) -> int:
         with unrecorded():
             if self._notes.has_ended():
@@ -185,7 +185,7 @@ class Mender:
                 if isinstance(error, RayTaskError) or not replayed(_WAS_PAUSED, partial(self._was_paused, answers)):
                     raise
 
-    @excused
+    @exempted
     def _was_paused(self, answers: int) -> bool:
         with unrecorded():
             is_paused = bool(self._notes.pauses(answers)) and not self._notes.has_ended()
@@ -205,9 +205,9 @@ class Mender:
             if (place := _function_of(frame)) not in self._waiters:
                 self._waiters.add(place)
                 if _is_users(frame):
-                    excused(unrecorded()(self._notes.note_waiter))(*place)
+                    exempted(unrecorded()(self._notes.note_waiter))(*place)
 
-    @excused
+    @exempted
     def _latest(self, *, is_forced: bool = False) -> int:
         with unrecorded():
             if is_forced or abs(time.monotonic() - self._asked_at_s) >= _FRESH_FOR_S:
@@ -221,7 +221,7 @@ class Mender:
         self._hear(count)
         return next((number for number in range(count, 0, -1) if self._answers[number - 1].edits), 0)
 
-    @excused
+    @exempted
     def _hear(self, count: int) -> bool:
         """Returns whether there are so many answers."""
         while (known := len(self._answers)) < count:
@@ -231,7 +231,7 @@ class Mender:
             self._answers[known : known + 1] = [answer]  # Another thread may have been quicker.
         return True
 
-    @excused
+    @exempted
     def _the_plan(self) -> Plan:
         if self._plan is None:
             with unrecorded():

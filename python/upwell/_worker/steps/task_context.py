@@ -17,7 +17,7 @@ from upwell._core.recording import site_of
 from upwell._core.serialization import detached, dumps
 from upwell._core.submission import unpack
 from upwell._native import ChildMaps, Recorder
-from upwell._remote.extras import Manner
+from upwell._remote.extras import CallOptions
 from upwell._worker.effects import nondeterminism
 from upwell._worker.effects.files import maps
 from upwell._worker.replay import appends
@@ -49,7 +49,7 @@ def complete(coroutine: Coroutine[Any, Any, T]) -> T:
 
 class TaskRun:
     def __init__(self, session: Session, run: Run, opened: Opened, *, is_async: bool = False) -> None:
-        self.manner = Manner.decode(run.manner)
+        self.call_options = CallOptions.decode(run.call_options)
         self.label, self._returns, self._args, self._needed = opened
         self.is_cancelled = False
         """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
@@ -64,7 +64,7 @@ class TaskRun:
         self._task_context = process.engine.TaskContext(session)
         self._is_async = is_async
         self._yielded: list[Any] = []
-        self._streamed = Streamed(may_retry=self.manner.retries != 0)
+        self._streamed = Streamed(may_retry=self.call_options.retries != 0)
 
     async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
@@ -74,7 +74,7 @@ class TaskRun:
             ChildMaps.pass_input()
         if failed := next(filter(errors.is_error, [self._args, *self._needed]), None):
             return [errors.inherited(self.label, failed)] * self._returns, FAILED
-        retries, begin, mender = self.manner.retries, self.begin, process.mender
+        retries, begin, mender = self.call_options.retries, self.begin, process.mender
         if mender:
             mender.begin(self._run)
         while True:
@@ -96,7 +96,7 @@ class TaskRun:
                     return self.cancelled(error)
                 if not retries or not self._is_worth_retrying(error):
                     # What a generator has yielded stands, so it could not begin again.
-                    if mender and not self.manner.yields and mender.holds(self._run, self.label, error, heeded):
+                    if mender and not self.call_options.yields and mender.holds(self._run, self.label, error, heeded):
                         continue
                     return self._fail(failures.payload_of(self._session, self._run, self.label, error)), FAILED
             retries -= 1
@@ -112,9 +112,9 @@ class TaskRun:
         return isinstance(error, KeyboardInterrupt) and self._task_context.is_cancelled()
 
     def _is_worth_retrying(self, error: BaseException) -> bool:
-        assert self.manner.retry_on is not None
+        assert self.call_options.retry_on is not None
         cause = errors.root_cause(error)
-        is_listed = any(isinstance(each, pickle.loads(self.manner.retry_on)) for each in (error, cause))
+        is_listed = any(isinstance(each, pickle.loads(self.call_options.retry_on)) for each in (error, cause))
         return is_listed and not isinstance(cause, TaskCancelledError) and not self._was_cancelled()
 
     def _was_cancelled(self) -> bool:
@@ -122,14 +122,14 @@ class TaskRun:
         return Recorder.decide(_WAS_CANCELLED, self._task_context.is_cancelled())
 
     async def _take(self, returned: Any) -> list[Outgoing | Failure]:
-        if self.manner.yields == "streaming":
+        if self.call_options.yields == "streaming":
             return await self._stream(self._items(returned))
-        if self.manner.yields == "dynamic":
+        if self.call_options.yields == "dynamic":
             items = self._items(returned)
             while item := await items.take():
                 self._yielded.append(self._session.put(item))
             return [dumps(DynamicObjectRefGenerator(self._yielded))]
-        if self.manner.yields == "fixed":
+        if self.call_options.yields == "fixed":
             items = self._items(returned)
             while item := await items.take():
                 if len(self._yielded) == self._returns:
@@ -144,14 +144,14 @@ class TaskRun:
 
     def _fail(self, error: Outgoing) -> list[Outgoing | Failure]:
         """What was yielded before the error stands."""
-        if self.manner.yields == "streaming":
+        if self.call_options.yields == "streaming":
             return [errors.hidden(error)]
-        if self.manner.yields == "dynamic":
+        if self.call_options.yields == "dynamic":
             return [dumps(DynamicObjectRefGenerator([*self._yielded, self._session.put(error)]))]
         return self._yielded + [error] * (self._returns - len(self._yielded))
 
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
-        streamed, saved, backpressure = self._streamed, SavedItems(), self.manner.backpressure
+        streamed, saved, backpressure = self._streamed, SavedItems(), self.call_options.backpressure
         if streamed.rests_on_draws():
             held, has_caught_up = await streamed.catch_up(items.take)
             if not has_caught_up:

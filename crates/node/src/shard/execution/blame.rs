@@ -12,7 +12,7 @@ use crate::shard::log::ShardLog;
 
 /// What workers have said that bears on their deaths.
 #[derive(Default)]
-pub(crate) struct Testimony {
+pub(crate) struct CrashEvidence {
     /// They have been given a work item, and have begun nothing of it.
     silent: Set<SessionId>,
     /// They have died without reading all that they were sent.
@@ -30,7 +30,7 @@ pub(super) struct Death {
     culprit: Option<TaskId>,
 }
 
-impl Testimony {
+impl CrashEvidence {
     pub(super) fn hand_over(&mut self, worker: SessionId) {
         self.silent.insert(worker);
     }

@@ -8,7 +8,7 @@ use upwell_store::tables::{Prefix, Record, StepId};
 use super::checkpoints::{Point, retained_logs};
 use super::executor::{Assignment, Executor};
 use super::interruptions::Interruptions;
-use super::{cuts, dispatch_batch};
+use super::{dispatch_batch, output_snapshots};
 use crate::context::Context;
 use crate::shard::log::{ShardLog, Waiter};
 use crate::shard::upkeep::BlobReplicator;
@@ -102,7 +102,7 @@ pub(super) fn restore_task(cx: &mut Context, shard_log: &mut ShardLog, executor:
     }
     let Some(worker) = executor.worker_pool.claim_unused(id, tenant) else { return false };
     executor.workers.assign(worker, Assignment::RestoringTask(id));
-    executor.testimony.hand_over(worker);
+    executor.crash_evidence.hand_over(worker);
     cx.reply(
         worker,
         Reply::Restore {
@@ -116,13 +116,13 @@ pub(super) fn restore_task(cx: &mut Context, shard_log: &mut ShardLog, executor:
 }
 
 fn restore_task_from_chain(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: TaskId) -> bool {
-    let Ok(fetched) = cuts::fetch(cx, shard_log, id) else {
+    let Ok(fetched) = output_snapshots::fetch(cx, shard_log, id) else {
         return executor.worker_pool.put_off(shard_log, id);
     };
     let Some((chain, work_item)) = fetched.zip(shard_log.tables().work_item(id)) else { return false };
     let Some(worker) = executor.worker_pool.claim_unused(id, work_item.demand().tenant) else { return false };
     executor.workers.assign(worker, Assignment::RestoringTask(id));
-    executor.testimony.hand_over(worker);
+    executor.crash_evidence.hand_over(worker);
     chain.send(cx, work_item, worker, executor.worker_pool.local.gpus_of(id));
     true
 }
@@ -136,8 +136,8 @@ pub(crate) fn handle_restored(
     worker: SessionId,
 ) {
     if let Some(instance) = executor.host_on(worker) {
-        let (actor, is_from_cut) = (instance.work_item, instance.end_restoring());
-        if is_from_cut && !cuts::resume_actor(cx, shard_log, executor, actor) {
+        let (actor, is_from_output_snapshot) = (instance.work_item, instance.end_restoring());
+        if is_from_output_snapshot && !output_snapshots::resume_actor(cx, shard_log, executor, actor) {
             return interruptions.silence(worker);
         }
         return executor.pump(cx, shard_log, blob_replicator, actor);
@@ -146,7 +146,10 @@ pub(crate) fn handle_restored(
     let Some(work_item) = shard_log.tables().work_item(id) else { return interruptions.silence(worker) };
     if let Some(begun) = work_item.current_chain().and_then(|chain| chain.begun.first()) {
         executor.begin_task(cx.now, shard_log, id, worker, Default::default());
-        executor.attempts.entry(id).and_modify(|attempt| attempt.go_on_from_cut(begun.outputs, work_item.yielded(0)));
+        executor
+            .attempts
+            .entry(id)
+            .and_modify(|attempt| attempt.go_on_from_output_snapshot(begun.outputs, work_item.yielded(0)));
         return;
     }
     let step = StepId { work_item: id, index: 0 };
@@ -185,7 +188,7 @@ pub(super) fn handle_crash(
         DOUBTFUL_DEATHS
     };
     let is_to_blame =
-        executor.testimony.is_dying(worker) || work_item.is_some_and(|work_item| work_item.crashes() >= most);
+        executor.crash_evidence.is_dying(worker) || work_item.is_some_and(|work_item| work_item.crashes() >= most);
     is_to_blame && handle_failure(cx, shard_log, executor, worker)
 }
 

@@ -89,11 +89,11 @@ pub(crate) fn lead(
 fn fill(cx: &mut Context, shard_log: &mut ShardLog, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
     let shape = local.taken_by(first.spec.id).expect("a task that is run has started").clone();
     // Code that may be shown to a deterministic task may not yet be shown to others.
-    let likeness = |spec: &Spec| (spec.code(), spec.driver, spec.deterministic, spec.runs_ahead);
-    let (alike, program) = (likeness(&first.spec), first.spec.driver);
+    let batch_key = |spec: &Spec| (spec.code(), spec.driver, spec.deterministic, spec.runs_ahead);
+    let (alike, program) = (batch_key(&first.spec), first.spec.driver);
     let can_follow = |work_item: &WorkItem| {
         let is_fresh = work_item.step(0).is_some_and(|step| !step.has_run());
-        is_fresh && work_item.can_risk_a_crash() && likeness(work_item.spec()) == alike
+        is_fresh && work_item.can_risk_a_crash() && batch_key(work_item.spec()) == alike
     };
     let (mut runs, mut size_bytes) = (Vec::with_capacity(size.min(1 + local.load().queued as usize)), 0);
     runs.push(first);

@@ -12,8 +12,8 @@ use upwell_store::tables::{Answer, Progress, Record, Step, StepId, WorkItem};
 
 use super::actor::ActorInstance;
 use super::attempt::{Attempt, Verdict};
-use super::cuts;
 use super::forgetting::fail_as_crashed;
+use super::output_snapshots;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
 
@@ -127,7 +127,7 @@ pub(crate) struct ActorFindings {
     is_unsure: bool,
     /// The release that began its history did not record all that it has read.
     lacks_inputs: bool,
-    /// The actor is to go on from its last cut.
+    /// The actor is to go on from its last output snapshot.
     must_end: bool,
 }
 
@@ -290,7 +290,7 @@ impl Replay<'_> {
         }
     }
 
-    /// Its worker may be about to change the outside otherwise than before, and there is no cut to turn to.
+    /// Its worker may be about to change the outside otherwise than before, and there is no output snapshot to turn to.
     pub fn doubt(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         if shard_log.tables().step(self.attempt.step).is_some_and(|step| self.crosses_inexact(step)) {
             self.report(cx, shard_log, "it came to other side effects".into());
@@ -324,9 +324,9 @@ impl Replay<'_> {
         tries
     }
 
-    /// The replay has differed. Returns whether it ends here, and the work item goes on from its last cut.
+    /// The replay has differed. Returns whether it ends here, and the work item goes on from its last output snapshot.
     pub fn turns_to_reserve(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
-        let turns = cuts::turn_to_reserve(cx, shard_log, self.attempt.step.work_item);
+        let turns = output_snapshots::turn_to_reserve(cx, shard_log, self.attempt.step.work_item);
         self.attempt.findings.must_end |= turns;
         turns
     }
@@ -483,7 +483,7 @@ pub(crate) fn judge_background(
     instance: &mut ActorInstance,
     difference: &str,
 ) -> bool {
-    if cuts::turn_to_reserve(cx, shard_log, instance.work_item) {
+    if output_snapshots::turn_to_reserve(cx, shard_log, instance.work_item) {
         instance.findings.end();
         return false;
     }

@@ -100,7 +100,7 @@ pub(super) fn judge_forgetting(cx: &mut Context, shard_log: &mut ShardLog, id: S
     let (function, driver, has_chain) = (&step.spec.label, step.spec.driver, work_item.has_chain());
     let text = format!("{function} has ended its own process each time that it was run just as before. {consequence}");
     shard_log.commit(cx, Record::Warn(driver, Warning { key: format!("afresh:{function}:{fails}"), text }));
-    // A process from a cut would go on writing the input log at places that this no longer has.
+    // A process from an output snapshot would go on writing the input log at places that this no longer has.
     if has_chain {
         shard_log.commit(cx, Record::DropChain(id.work_item));
     }

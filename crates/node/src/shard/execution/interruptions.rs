@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::shard::log::{Mark, ShardLog};
 
 /// How long an actor whose last handle has gone may take over its hooks, and then its worker over its exit.
-pub(crate) const FAREWELL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const SHUTDOWN_HOOK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is brief, so one that runs for this long when it is run again cannot have had a result before.
 const HANG_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long an evicted task has to get back to where it was, so that it can be interrupted there and clean up.
@@ -151,11 +151,11 @@ impl Interruptions {
     }
 
     pub fn dismiss(&mut self, cx: &mut Context, worker: SessionId) {
-        cx.reply(worker, Reply::Farewell);
-        self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
+        cx.reply(worker, Reply::ShutdownHook);
+        self.departing.insert(worker, cx.now + SHUTDOWN_HOOK_TIMEOUT);
     }
 
-    pub fn expect_farewell(&mut self, worker: SessionId) {
+    pub fn expect_shutdown_hook(&mut self, worker: SessionId) {
         self.closing.insert(worker);
     }
 

@@ -17,7 +17,7 @@ pub(crate) fn allow(cx: &mut Context, worker: SessionId) {
     }
 }
 
-/// What declared code reads must be there for lineage, and a program that has chosen to run ahead has no gate.
+/// What deterministic code reads must be there for lineage, and a program that has chosen to run ahead has no gate.
 pub(super) fn suits(cx: &Context, work_item: &WorkItem) -> bool {
     cx.workers_run_ahead && !work_item.spec().deterministic && !work_item.spec().runs_ahead
 }

@@ -24,7 +24,7 @@ pub(super) fn record(cx: &mut Context, shard_log: &mut ShardLog, mut replay: Rep
         cx.event_buffer.totals.overhead.note(overhead);
     }
     if let Some(instance) = &mut replay.instance {
-        instance.vitals.note_step(cx, work_item, finish.took_us, is_new);
+        instance.stats.note_step(cx, work_item, finish.took_us, is_new);
         let effort = Effort {
             took,
             work: Duration::from_micros(finish.work_us.into()),

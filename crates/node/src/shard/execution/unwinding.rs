@@ -7,8 +7,8 @@ use upwell_protocol::{Duration, Failure, ObjectId, OnDivergence, TaskId, Time};
 use upwell_store::tables::{MAX_UNWINDINGS, Record, Step, StepId, Unwinding, WorkItem};
 
 use super::actor::ActorInstance;
-use super::cuts;
 use super::executor::Executor;
+use super::output_snapshots;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
@@ -130,7 +130,7 @@ pub(super) fn review_trial(cx: &mut Context, shard_log: &mut ShardLog, executor:
             trial.looks_at = cx.now + TRIAL_TICK;
             executor.alarms.insert((trial.looks_at, actor));
         }
-    } else if cuts::turn_to_reserve(cx, shard_log, actor) {
+    } else if output_snapshots::turn_to_reserve(cx, shard_log, actor) {
         instance.findings.end();
         cx.outbox.push(Output::Dismiss(instance.session));
     }
@@ -141,7 +141,7 @@ pub(crate) fn fails_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: 
     let instance = executor.instances.get(&actor).filter(|instance| instance.is_on_trial());
     instance.is_some_and(|instance| {
         shard_log.tables().work_item(actor).is_some_and(|work_item| !has_caught_up(executor, instance, work_item))
-    }) && cuts::turn_to_reserve(cx, shard_log, actor)
+    }) && output_snapshots::turn_to_reserve(cx, shard_log, actor)
 }
 
 /// A task is about to make a new call. If it is cancelled and owes others, those were made as it cleaned up, and this

@@ -1,7 +1,7 @@
 //! Gives work items the node's resources, and then worker processes, and takes both back.
 
 use upwell_protocol::{GroupId, Map, Resources, SessionId, TaskId, Tenant, Time, UNIT, Variables, earliest};
-use upwell_scheduler::{Local, Pool, Spell};
+use upwell_scheduler::{BlockedPeriod, Local, Pool};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::attempt::Attempt;
@@ -38,7 +38,7 @@ pub(crate) struct CpuLoan {
     /// How many of its reads are waiting for other work.
     blocked_reads: u32,
     /// The latest in which there were any.
-    spell: Spell,
+    blocked_period: BlockedPeriod,
     /// How many tasks lie between its driver and it.
     depth: u16,
     /// The last work item that was started on its CPU while it polled.
@@ -254,11 +254,11 @@ impl WorkerPool {
     }
 
     pub fn block(&mut self, attempt: &mut Attempt) {
-        attempt.loan.spell = self.local.block(attempt.step.work_item, attempt.loan.depth);
+        attempt.loan.blocked_period = self.local.block(attempt.step.work_item, attempt.loan.depth);
     }
 
     pub fn unblock(&mut self, attempt: &Attempt) {
-        self.local.unblock(attempt.step.work_item, attempt.loan.spell);
+        self.local.unblock(attempt.step.work_item, attempt.loan.blocked_period);
     }
 
     /// Gives up every work item that has no worker and could run elsewhere.

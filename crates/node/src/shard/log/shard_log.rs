@@ -309,7 +309,11 @@ impl ShardLog {
 
     /// How far that is for these objects, if it is by running ahead that they are shown. Otherwise it is 0.
     pub fn lead_of(&self, objects: impl Iterator<Item = ObjectId>, visibility: Visibility) -> Lsn {
-        if visibility == Visibility::BehindGate { self.showable_at(objects, Visibility::Undeclared) } else { Lsn(0) }
+        if visibility == Visibility::BehindGate {
+            self.showable_at(objects, Visibility::Nondeterministic)
+        } else {
+            Lsn(0)
+        }
     }
 
     /// Whether the objects are all sealed. Those before `sealed` are known to be.

@@ -16,7 +16,7 @@ pub(crate) enum Visibility {
     /// Once it is on every copy's disk. The others are for workers, and go by the earlier mark.
     Driver,
     /// Once it is copied.
-    Undeclared,
+    Nondeterministic,
     /// Once it can be reproduced.
     Deterministic,
     /// The same, for an argument of a step that is about to start.
@@ -33,7 +33,7 @@ impl Visibility {
         match work_item.program_ahead() {
             Some(program) => Visibility::Ahead(program),
             None if step.is_some_and(|step| step.deterministic) => Visibility::Deterministic,
-            None => Visibility::Undeclared,
+            None => Visibility::Nondeterministic,
         }
     }
 
@@ -51,7 +51,7 @@ impl Visibility {
 
     /// For a reader that `may_run_ahead`.
     pub fn behind_gate(self, may_run_ahead: bool) -> Self {
-        if may_run_ahead && self == Visibility::Undeclared { Visibility::BehindGate } else { self }
+        if may_run_ahead && self == Visibility::Nondeterministic { Visibility::BehindGate } else { self }
     }
 
     pub fn is_deterministic(self) -> bool {
@@ -76,7 +76,7 @@ impl Visibility {
                 Lsn(marks.copied.0.saturating_sub(MAX_LEAD_RECORDS))
             }
             Visibility::BehindGate => Lsn(marks.copied.0.saturating_sub(MAX_LEAD_RECORDS)),
-            Visibility::Ahead(_) | Visibility::Driver | Visibility::Undeclared => marks.copied,
+            Visibility::Ahead(_) | Visibility::Driver | Visibility::Nondeterministic => marks.copied,
             _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
             Visibility::Deterministic | Visibility::DeterministicArgument => marks.reproducible,
         }

@@ -30,7 +30,8 @@ pub(crate) struct Caller {
     pub welcomed_at: Lsn,
     /// Requests are served in order, and the first of these waits for its blobs to be copied.
     pub backlog: VecDeque<Request>,
-    /// The first of those are ready to be served, each with its refusal, and wait for the rest that a cut covers.
+    /// The first of those are ready to be served, each with its refusal, and wait for the rest that an output snapshot
+    /// covers.
     pub ready: Vec<Option<Failure>>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,

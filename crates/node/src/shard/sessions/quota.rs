@@ -2,8 +2,8 @@
 //! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
 //! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and
 //! its worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like
-//! what a step has read, can be refused only by ending the worker. So it waits for longer first. So does a cut, with
-//! all its outputs. If no room comes, those of an optional one leave without it.
+//! what a step has read, can be refused only by ending the worker. So it waits for longer first. So does an output
+//! snapshot, with all its outputs. If no room comes, those of an optional one leave without it.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, TaskId, Time, Value};
@@ -12,7 +12,7 @@ use upwell_store::tables::Record;
 use super::callers::{Caller, Callers};
 use super::requests::RequestHandler;
 use crate::context::Context;
-use crate::shard::execution::cuts;
+use crate::shard::execution::output_snapshots;
 use crate::shard::log::ShardLog;
 use crate::shard::upkeep::price_rerun;
 
@@ -135,13 +135,15 @@ pub(super) fn rule(
     let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
-    if let Op::Cut(cut) = &request.op {
-        let Some(failure) = shortage_for(cx, handler, &cut.state, Need::Upkeep) else {
+    if let Op::OutputSnapshot(output_snapshot) = &request.op {
+        let Some(failure) = shortage_for(cx, handler, &output_snapshot.state, Need::Upkeep) else {
             caller.short_since = None;
             return Ruling::Serve;
         };
-        let (is_optional, work_item) =
-            (cut.is_optional, cuts::work_item_on(handler.executor, session).and_then(|id| tables.work_item(id)));
+        let (is_optional, work_item) = (
+            output_snapshot.is_optional,
+            output_snapshots::work_item_on(handler.executor, session).and_then(|id| tables.work_item(id)),
+        );
         // It has waited in vain before, and a wait with each output would keep it from making room.
         let has_waited = work_item.is_some_and(|it| it.why_inexact().is_some() && !it.is_covered());
         // Its outputs so far have rested on its recorded turns, and so may this one.
@@ -150,7 +152,7 @@ pub(super) fn rule(
             return Ruling::Refuse(failure);
         }
         let driver = work_item.map(|it| it.spec().driver);
-        let text = format!("The outputs of a task or an actor wait for its cut, since {failure}.");
+        let text = format!("The outputs of a task or an actor wait for its snapshot, since {failure}.");
         return match make_room(cx, handler, caller, driver, Warning { key: "waiting:room".into(), text }, failure) {
             Ruling::Abort(failure) if is_optional => Ruling::Refuse(failure),
             ruling => ruling,
@@ -289,7 +291,7 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.size_bytes(),
-        Op::Cut(cut) => cut.state.size_bytes(),
+        Op::OutputSnapshot(output_snapshot) => output_snapshot.state.size_bytes(),
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, Value::size_bytes),
         Op::Finish(finish) => {
             finish.results.iter().chain(&finish.checkpoint).map(Value::size_bytes).fold(0, u64::saturating_add)

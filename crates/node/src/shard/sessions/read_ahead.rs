@@ -23,7 +23,7 @@ impl ReadAhead {
     /// way.
     pub fn after(&mut self, shard_log: &ShardLog, read: ObjectId, visibility: Visibility) -> Vec<ObjectId> {
         let is_early = visibility.is_ahead() || visibility == Visibility::BehindGate;
-        let visibility = if is_early { visibility } else { Visibility::Undeclared };
+        let visibility = if is_early { visibility } else { Visibility::Nondeterministic };
         let TaskId { caller, position } = read.task;
         let is_in_order = |(first, last): &(u64, u64)| *first < position && position <= last.saturating_add(MAX_GAP);
         let ahead = if self.covered.get(&caller).is_some_and(is_in_order) { MAX_AHEAD } else { 0 };

@@ -14,7 +14,7 @@ use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{RequestHandler, is_repeat};
 use crate::context::Context;
-use crate::shard::execution::{cuts, lead, recording};
+use crate::shard::execution::{lead, output_snapshots, recording};
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 use crate::{LastResult, Output};
@@ -46,7 +46,7 @@ fn values_of(request: &Request) -> impl Iterator<Item = &Value> {
     let (values, checkpoint) = match &request.op {
         Op::Put { value, .. } => (std::slice::from_ref(value), None),
         Op::Yield(yielded) => (yielded.item.as_slice(), None),
-        Op::Cut(cut) => (std::slice::from_ref(&cut.state), None),
+        Op::OutputSnapshot(output_snapshot) => (std::slice::from_ref(&output_snapshot.state), None),
         Op::Finish(finish) => (&finish.results[..], finish.checkpoint.as_ref()),
         _ => (&[][..], None),
     };
@@ -60,7 +60,7 @@ fn blobs_of(request: &Request) -> Vec<BlobId> {
 /// How many requests at the front of a backlog are served together.
 fn batch_size(backlog: &VecDeque<Request>) -> usize {
     match backlog.front() {
-        Some(Request { op: Op::Cut(cut), .. }) => 1 + cut.requests as usize,
+        Some(Request { op: Op::OutputSnapshot(output_snapshot), .. }) => 1 + output_snapshot.requests as usize,
         _ => 1,
     }
 }
@@ -258,8 +258,9 @@ impl SessionRouter<'_> {
                 return;
             }
             // Many values are tried at once, so that their copies are made side by side.
-            let uncopied =
-                values_of(request).filter(|_| refusal.is_none() || !matches!(request.op, Op::Cut(_))).filter(|value| {
+            let uncopied = values_of(request)
+                .filter(|_| refusal.is_none() || !matches!(request.op, Op::OutputSnapshot(_)))
+                .filter(|value| {
                     !blob_replicator.secure(cx, shard_log, Waiter::Session(session), value, Purpose::Awaited)
                 });
             let uncopied: Vec<_> = uncopied
@@ -272,11 +273,11 @@ impl SessionRouter<'_> {
                 let others = uncopied.iter().rev().skip(BLOBS_AWAITED);
                 return others.for_each(|blob| shard_log.unpark(*blob, Waiter::Session(session)));
             }
-            if matches!(caller.backlog[0].op, Op::Cut(_)) {
+            if matches!(caller.backlog[0].op, Op::OutputSnapshot(_)) {
                 caller.ready.push(refusal);
                 if caller.ready.len() == batch_size(&caller.backlog) {
                     cx.copies.set_in_transaction(shard_log.shard, true);
-                    self.serve_with_cut(cx, session);
+                    self.serve_with_output_snapshot(cx, session);
                     cx.copies.set_in_transaction(self.handler.shard_log.shard, false);
                 }
                 continue;
@@ -288,24 +289,33 @@ impl SessionRouter<'_> {
         }
     }
 
-    /// Serves the requests that a cut covers, and then records that. All of them are ready.
-    fn serve_with_cut(&mut self, cx: &mut Context, session: SessionId) {
+    /// Serves the requests that an output snapshot covers, and then records that. All of them are ready.
+    fn serve_with_output_snapshot(&mut self, cx: &mut Context, session: SessionId) {
         let caller = self.callers.get(session).expect("its backlog is being served");
         let (id, refusals) = (caller.id, std::mem::take(&mut caller.ready));
         let requests: Vec<_> = caller.backlog.drain(..refusals.len()).collect();
         let blobs: Vec<_> = requests.iter().flat_map(blobs_of).collect();
-        let only_replies = requests.iter().all(|it| !it.op.is_output() || matches!(it.op, Op::Finish(_) | Op::Cut(_)));
+        let only_replies =
+            requests.iter().all(|it| !it.op.is_output() || matches!(it.op, Op::Finish(_) | Op::OutputSnapshot(_)));
         let has_outputs = requests[1..].iter().any(|it| it.op.is_output() || it.confirm);
-        let occasion = cuts::Occasion::of(&requests);
+        let occasion = output_snapshots::Occasion::of(&requests);
         let mut batch = requests.into_iter().zip(refusals);
-        let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
-        let may_keep =
-            refusal.is_none() && cuts::can_keep(self.handler.shard_log, self.handler.executor, session, &cut);
+        let Some((Request { op: Op::OutputSnapshot(output_snapshot), .. }, refusal)) = batch.next() else {
+            unreachable!("one comes first")
+        };
+        let may_keep = refusal.is_none()
+            && output_snapshots::can_keep(self.handler.shard_log, self.handler.executor, session, &output_snapshot);
         if let Some(failure) = refusal.as_ref().filter(|_| has_outputs) {
-            cuts::pass_inexact(cx, self.handler.shard_log, self.handler.executor, session, failure.to_string());
+            output_snapshots::pass_inexact(
+                cx,
+                self.handler.shard_log,
+                self.handler.executor,
+                session,
+                failure.to_string(),
+            );
         }
         let may_catch_up = refusal.is_none() && only_replies;
-        // A flush logs nothing, so it would be confirmed before the cut that it waits for had been saved.
+        // A flush logs nothing, so it would be confirmed before the output snapshot that it waits for had been saved.
         let (flushes, batch): (Vec<_>, Vec<_>) = batch.partition(|(request, _)| matches!(request.op, Op::Flush));
         let mut flaw = None;
         for (request, refusal) in batch {
@@ -320,8 +330,17 @@ impl SessionRouter<'_> {
         let RequestHandler { shard_log, executor, interruptions, blob_replicator, .. } = &mut self.handler;
         if !interruptions.is_silenced(session) {
             // A call that has left out some of its history has no more to replay once it has replied.
-            let may_keep = may_keep || (may_catch_up && cuts::can_keep(shard_log, executor, session, &cut));
-            cuts::record(cx, shard_log, executor, session, *cut, may_keep && flaw.is_none(), occasion);
+            let may_keep = may_keep
+                || (may_catch_up && output_snapshots::can_keep(shard_log, executor, session, &output_snapshot));
+            output_snapshots::record(
+                cx,
+                shard_log,
+                executor,
+                session,
+                *output_snapshot,
+                may_keep && flaw.is_none(),
+                occasion,
+            );
         }
         blobs.into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));
         if let Some((number, invalid)) = flaw {

@@ -212,8 +212,8 @@ impl BlobReplicator {
     /// arguments are lost too, fetching them starts their rebuilds in turn.
     pub fn rebuild(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: BlobId) {
         let waiter = Waiter::Rebuild(id);
-        let (recipe, index, blob) = match shard_log.tables().objects().recovery_source(id) {
-            Some(RecoverySource::Lineage { recipe, index, blob }) => (recipe, *index, *blob),
+        let (producer, index, blob) = match shard_log.tables().objects().recovery_source(id) {
+            Some(RecoverySource::Lineage { producer, index, blob }) => (producer, *index, *blob),
             Some(RecoverySource::Broken(failure)) => return cx.blobs.give_up(cx.now, id, failure.clone(), cx.outbox),
             Some(RecoverySource::Copied) if cx.blobs.is_nowhere(id, cx.view) => {
                 return cx.blobs.give_up(cx.now, id, Failure::Lost, cx.outbox);
@@ -223,10 +223,10 @@ impl BlobReplicator {
         if cx.blobs.is_present(id) && !self.reruns.covers(id) {
             return;
         }
-        let Some(rerun) = self.reruns.demand(cx.now, id, recipe.id) else { return };
+        let Some(rerun) = self.reruns.demand(cx.now, id, producer.id) else { return };
         let (result, function) = (rerun.id.result(index), rerun.label.clone());
         shard_log.unpark(result, waiter);
-        let Ok(mut values) = shard_log.gather(cx, waiter, &[result], 0, Visibility::Undeclared) else { return };
+        let Ok(mut values) = shard_log.gather(cx, waiter, &[result], 0, Visibility::Nondeterministic) else { return };
         let Value { body, is_error, .. } = values.remove(0);
         match body {
             Body::Blob(Blob { id: from, digest, .. }) if digest == blob.digest => {

@@ -90,15 +90,15 @@ impl Reruns {
         };
         let objects = shard_log.tables().objects();
         let lineage = rerun.blobs.iter().find_map(|id| match objects.recovery_source(*id)? {
-            RecoverySource::Lineage { recipe, blob, .. } => Some((recipe, blob)),
+            RecoverySource::Lineage { producer, blob, .. } => Some((producer, blob)),
             _ => None,
         });
-        if let Some((recipe, blob)) = lineage {
-            let inherited = Inputs::of(objects, recipe).map(|it| it.rebuild_time()).unwrap_or_default();
+        if let Some((producer, blob)) = lineage {
+            let inherited = Inputs::of(objects, producer).map(|it| it.rebuild_time()).unwrap_or_default();
             let cost = Duration::from_micros(blob.rebuild_us.into()).saturating_sub(inherited).max(REBUILD_OVERHEAD);
             self.lane.charge(cx.now, cost, limits(cx, shard_log.shard));
             self.last_id.position += 1;
-            let mut spec = Spec { id: self.last_id, ..(**recipe).clone() };
+            let mut spec = Spec { id: self.last_id, ..(**producer).clone() };
             // Actors may hold every core for good. It is brief, and the lane has rationed it already.
             if let Kind::Task(demand) = &mut spec.kind {
                 demand.resources = Resources::default();

@@ -13,7 +13,7 @@ use super::calls::{self, Kind, PathCall, WriteCall};
 use crate::files::calls::c_string;
 use crate::files::notes::{self, Act};
 
-/// Memory that processes share by a name. A cut holds that with their other memory.
+/// Memory that processes share by a name. An output snapshot holds that with their other memory.
 const SHARED_MEMORY: [&str; 4] = ["/dev/shm/sem.", "/dev/shm/torch_", "/dev/shm/pym-", "/dev/shm/psm_"];
 /// An append is known by no more of its beginning than this.
 const MAX_SAMPLE_BYTES: usize = 1 << 20;
@@ -126,7 +126,7 @@ impl Change {
         }
     }
 
-    /// In a restored process. The call's result, if the child that was cut went on to make it.
+    /// In a restored process. The call's result, if the child that was captured went on to make it.
     pub fn result_since(&self, sign: Sign) -> Option<i64> {
         let path = super::place_of(&self.path);
         let found = path.symlink_metadata().ok();

@@ -1,6 +1,6 @@
-//! A *copier*, such as `cp` or `tar`, makes the same files whenever it goes on from the same point. So one cut will do
-//! for a *batch* of files that it makes in a folder of the work item's own: a restore removes them, and they are made
-//! anew. One that another process has taken meanwhile is not given its name again.
+//! A *copier*, such as `cp` or `tar`, makes the same files whenever it goes on from the same point. So one output
+//! snapshot will do for a *batch* of files that it makes in a folder of the work item's own: a restore removes them,
+//! and they are made anew. One that another process has taken meanwhile is not given its name again.
 //!
 //! Each name is first added to a list in an attribute of the folder, which outlasts whatever its entries do.
 
@@ -20,7 +20,7 @@ use upwell_link::supervisor::Answer;
 use super::calls::{Kind, PathCall};
 
 const PROGRAMS: [&str; 5] = ["cp", "tar", "bsdtar", "cpio", "unzip"];
-/// What a copier has made gets a cut within this time, since others may go on to use it.
+/// What a copier has made gets an output snapshot within this time, since others may go on to use it.
 const MAX_UNCOVERED: Duration = Duration::from_millis(250);
 /// Half of what ext4 has for all the attributes of a folder.
 const MAX_LIST_BYTES: usize = 2000;
@@ -30,9 +30,9 @@ const UNDONE: u8 = b'-';
 
 #[derive(PartialEq)]
 enum Stage {
-    AwaitsCut,
+    AwaitsOutputSnapshot,
     Open,
-    /// Its list is needed until another cut has been saved.
+    /// Its list is needed until another output snapshot has been saved.
     Closed,
 }
 
@@ -66,9 +66,9 @@ impl Copiers {
         Copiers { batches: Vec::new(), uncovered_since: None, has_made_since_pause: false, taken: BTreeSet::new() }
     }
 
-    /// Whether the thread may make this file with no cut.
+    /// Whether the thread may make this file with no output snapshot.
     pub fn admit(&mut self, thread: i32, path: &Path) -> bool {
-        let has_time = self.time_until_cut().is_none_or(|it| it > MAX_UNCOVERED / 4);
+        let has_time = self.time_until_output_snapshot().is_none_or(|it| it > MAX_UNCOVERED / 4);
         let batch = self.batches.iter_mut().find(|it| it.thread == thread && it.stage == Stage::Open);
         let is_admitted = batch.is_some_and(|it| has_time && is_copier(thread) && it.add(path).is_some());
         self.has_made_since_pause |= is_admitted;
@@ -76,36 +76,36 @@ impl Copiers {
         is_admitted
     }
 
-    /// The thread is about to have a cut, and will then make this folder or a file in it.
+    /// The thread is about to have an output snapshot, and will then make this folder or a file in it.
     pub fn begin_batch(&mut self, thread: i32, folder: &Path, is_new: bool) {
         self.batches.iter_mut().filter(|it| it.thread == thread).for_each(|it| it.stage = Stage::Closed);
         if is_copier(thread) && (is_new || crate::files::is_own(folder)) {
             let attribute = format!("user.upwell.made.{:x}", Site::of(&(thread, Clock::Wall.real_ns())).0);
-            let (stage, folder) = (Stage::AwaitsCut, folder.into());
+            let (stage, folder) = (Stage::AwaitsOutputSnapshot, folder.into());
             self.batches.push(Batch { thread, stage, folder, attribute, list: Vec::new(), last: None });
         }
     }
 
     /// Either way, no restore is to remove what has been made so far.
-    pub fn note_cut(&mut self, is_saved: bool) {
+    pub fn note_output_snapshot(&mut self, is_saved: bool) {
         (self.uncovered_since, self.has_made_since_pause) = (None, false);
         let is_over = |it: &mut Batch| !is_saved || it.stage == Stage::Closed || !is_copier(it.thread);
         self.batches.extract_if(.., is_over).for_each(|it| _ = removexattr(&it.folder, &it.attribute));
         self.batches.iter_mut().for_each(|it| it.stage = Stage::Open);
     }
 
-    /// A restore would make again a file that is open now, so no other is to follow that without a cut.
+    /// A restore would make again a file that is open now, so no other is to follow that without an output snapshot.
     pub fn note_pause(&mut self) {
         self.batches.iter_mut().filter(|it| it.stage == Stage::Open).for_each(|it| it.stage = Stage::Closed);
         self.has_made_since_pause = false;
     }
 
-    pub fn time_until_cut(&self) -> Option<Duration> {
+    pub fn time_until_output_snapshot(&self) -> Option<Duration> {
         self.uncovered_since.map(|it| MAX_UNCOVERED.saturating_sub(it.elapsed()))
     }
 
-    /// Once that time is up. The cut of a later pause will do if it `is_kept`.
-    pub fn take_need_of_cut(&mut self, is_kept: bool) -> bool {
+    /// Once that time is up. The output snapshot of a later pause will do if it `is_kept`.
+    pub fn take_need_of_output_snapshot(&mut self, is_kept: bool) -> bool {
         self.uncovered_since.take().is_some() && (self.has_made_since_pause || !is_kept)
     }
 

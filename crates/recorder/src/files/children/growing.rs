@@ -1,5 +1,5 @@
-//! A file that a child writes from its beginning is *growing*. What is added to it needs no cut: a restore takes that
-//! off again, and the child writes it anew. So a video of a million writes waits for one cut.
+//! A file that a child writes from its beginning is *growing*. What is added to it needs no output snapshot: a restore
+//! takes that off again, and the child writes it anew. So a video of a million writes waits for one snapshot.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -43,7 +43,7 @@ impl Growing {
         self.0.retain(|file| file.path != path);
     }
 
-    /// Whether this write needs no cut. One who locks a file shares it with others.
+    /// Whether this write needs no output snapshot. One who locks a file shares it with others.
     pub fn admits(&mut self, path: &Path, write: &WriteCall) -> bool {
         (write.is_locked || write.is_append).then(|| self.end(path));
         let Some(file) = self.0.iter_mut().find(|file| file.path == path && file.size_bytes != CLOSED) else {
@@ -68,7 +68,7 @@ impl Growing {
         }
     }
 
-    /// For a process that has been restored from a cut.
+    /// For a process that has been restored from an output snapshot.
     pub fn cut_back(&self) {
         for file in &self.0 {
             let mut mark = u64::MAX.to_le_bytes();

@@ -1,5 +1,6 @@
 //! The changes that a work item's descendants make to files are [covered](super::covered) as its own are: each waits
-//! for a cut, which holds the child in that very call. [`upwell_link::supervisor`] is how the calls are caught.
+//! for an output snapshot, which holds the child in that very call. [`upwell_link::supervisor`] is how the calls are
+//! caught.
 
 mod calls;
 mod changes;
@@ -26,7 +27,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use upwell_link::supervisor::{self, Link};
 
 use super::child_changes::News;
-use super::{cutting, displaced, held};
+use super::{displaced, held, output_snapshots};
 
 /// As `FIRST_OF_ENGINE` in Python.
 const LEAST_DESCRIPTOR: RawFd = 40;
@@ -47,7 +48,7 @@ static LISTENER: OnceLock<Box<dyn Fn(News) + Send + Sync>> = OnceLock::new();
 static IS_LISTENING: AtomicBool = AtomicBool::new(false);
 /// It is told once more, of the first change that would show twice.
 static AWAITS_LASTING: AtomicBool = AtomicBool::new(false);
-/// The children have come from a snapshot that is no cut, and the listener has yet to hear that.
+/// The children have come from a snapshot that is no output snapshot, and the listener has yet to hear that.
 static MAY_BE_BEHIND: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 /// Some of those would show twice if the children were started again.
@@ -131,8 +132,8 @@ fn place_of(path: &Path) -> PathBuf {
     hidden.filter(|it| it.symlink_metadata().is_ok() || !super::is_own(path)).unwrap_or_else(|| path.into())
 }
 
-/// The change is logged only once `cover` is done. An attempt that dies ahead of its first cut has changed nothing,
-/// and the next must be free to start its children again.
+/// The change is logged only once `cover` is done. An attempt that dies ahead of its first output snapshot has changed
+/// nothing, and the next must be free to start its children again.
 fn announce(cover: impl FnOnce()) {
     let is_first_lasting = has_lasting_changes() && AWAITS_LASTING.swap(false, SeqCst);
     let is_news = IS_LISTENING.swap(false, SeqCst) || is_first_lasting;
@@ -141,8 +142,8 @@ fn announce(cover: impl FnOnce()) {
     is_news.then(|| tell_listener(News::Admitted));
 }
 
-/// If this change can have no cut, those of the last attempt may have had none.
-fn note_lack_of_cut() {
+/// If this change can have no output snapshot, those of the last attempt may have had none.
+fn note_lack_of_output_snapshot() {
     MAY_BE_BEHIND.swap(false, SeqCst).then(|| tell_listener(News::Asked { may_be_repeat: true }));
 }
 
@@ -177,7 +178,7 @@ struct Hooks;
 
 impl upwell_interpose::Children for Hooks {
     fn prepare(&self, is_claimed: bool) {
-        let has_cluster = cutting::gate().is_some();
+        let has_cluster = output_snapshots::gate().is_some();
         if is_followed(is_claimed || !has_cluster) && !self.wants(is_claimed) {
             SAVES_NOTHING.store(!has_cluster, SeqCst);
             let _turn = upwell_snapshot::take_turn();
@@ -260,8 +261,8 @@ pub fn settle_in() -> io::Result<()> {
     if !IS_UNSETTLED.load(SeqCst) {
         return Ok(());
     }
-    serving::with_state(|state| state.come_back(held::is_cut_under_way()));
-    MAY_BE_BEHIND.store(!held::is_cut_under_way(), SeqCst);
+    serving::with_state(|state| state.come_back(held::is_output_snapshot_under_way()));
+    MAY_BE_BEHIND.store(!held::is_output_snapshot_under_way(), SeqCst);
     IS_UNSETTLED.store(false, SeqCst);
     upwell_interpose::exempt(start_thread)
 }

@@ -1,5 +1,5 @@
-//! What children have made since the last pause, where nobody else looks, is *scratch*. No change to that needs a cut:
-//! a restore removes it, and they make it anew. So a compiler's temporary files cost nothing.
+//! What children have made since the last pause, where nobody else looks, is *scratch*. No change to that needs an
+//! output snapshot: a restore removes it, and they make it anew. So a compiler's temporary files cost nothing.
 //!
 //! Each is first noted in a list on the same disk, which is lost only if they are.
 
@@ -18,7 +18,7 @@ use super::changes::{Change, Deed};
 pub struct Scratch {
     /// Each entry is the number of pauses so far, a path and a NUL.
     list: Option<PathBuf>,
-    /// The work item would go on from a cut that knows of the list.
+    /// The work item would go on from an output snapshot that knows of the list.
     is_covered: bool,
     /// The list is a command's, and the work item's history knows of it too.
     is_commands: bool,
@@ -49,25 +49,25 @@ impl Scratch {
 
     /// For a work item's only child, whose token is in the log. It may have been begun before.
     pub fn begin_command(&mut self, token: u64) {
-        self.note_cut(false);
+        self.note_output_snapshot(false);
         (self.list, self.is_covered, self.is_commands) = (list_named(token), true, true);
         self.remove_since(0);
     }
 
     /// Its end is in the log.
     pub fn end_command(&mut self) {
-        self.note_cut(false);
+        self.note_output_snapshot(false);
         (self.list, self.is_commands) = (None, false);
         self.folders.clear();
     }
 
-    pub fn prepare_for_cut(&mut self) {
+    pub fn prepare_for_output_snapshot(&mut self) {
         self.list = self.list.take().or_else(|| list_named(Site::of(&(std::process::id(), Clock::Wall.real_ns())).0));
         self.folders.retain(|folder| folder.exists());
     }
 
     /// Either way, no restore will need to remove what has been made so far.
-    pub fn note_cut(&mut self, is_saved: bool) {
+    pub fn note_output_snapshot(&mut self, is_saved: bool) {
         self.is_covered = is_saved;
         self.made.clear();
         _ = self.list.as_ref().map(fs::remove_file);
@@ -77,7 +77,7 @@ impl Scratch {
         self.pauses += 1;
     }
 
-    /// Whether it needs no cut. It `is_secretive` if it makes its path as `mkstemp` or `mkdtemp` would.
+    /// Whether it needs no output snapshot. It `is_secretive` if it makes its path as `mkstemp` or `mkdtemp` would.
     pub fn admits(&mut self, change: &Change, is_secretive: bool) -> bool {
         (std::mem::replace(&mut self.made_after, self.pauses) != self.pauses).then(|| self.made.clear());
         match (self.made.contains(&change.path), &change.deed) {
@@ -113,9 +113,9 @@ impl Scratch {
         if is_own { Ok(list) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
 
-    pub fn come_back(&mut self, is_from_cut: bool) {
-        (is_from_cut || self.is_commands).then(|| self.remove_since(self.pauses));
-        self.note_cut(false);
+    pub fn come_back(&mut self, is_from_output_snapshot: bool) {
+        (is_from_output_snapshot || self.is_commands).then(|| self.remove_since(self.pauses));
+        self.note_output_snapshot(false);
         (self.list, self.is_commands) = (None, false);
     }
 
@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn nor_is_anything_that_no_restore_would_know_to_remove() {
         let (folder, mut scratch) = covered();
-        scratch.note_cut(false);
+        scratch.note_output_snapshot(false);
         assert!(!scratch.add(&folder.path().join("new"), true));
     }
 }

@@ -1,7 +1,7 @@
 //! The thread that answers the children's calls.
 //!
-//! It looks at a call and answers it in one step, during which there is no pause. So a cut has each child either ahead
-//! of its call, with all that is known of that, or past it.
+//! It looks at a call and answers it in one step, during which there is no pause. So an output snapshot has each child
+//! either ahead of its call, with all that is known of that, or past it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -24,7 +24,7 @@ use super::former_pids;
 use super::growing::Growing;
 use super::maps::{self, Subject};
 use super::scratch::Scratch;
-use crate::files::cutting::{self, Outcome};
+use crate::files::output_snapshots::{self, Outcome};
 use crate::files::{held, lending, lost};
 
 /// Changes wait so long for the pause that follows a copy of the work item's files. None follows for a pickle.
@@ -41,13 +41,13 @@ pub struct Touch {
 type Stamp = Option<(u64, u64, i64)>;
 
 pub struct State {
-    /// The one change that may be made with no further cut.
+    /// The one change that may be made with no further output snapshot.
     permitted: Option<(Change, Sign)>,
     /// A map's file, if the permitted change takes its name.
     doomed: Option<held::Doomed>,
-    /// Such a change has been made. That file is now only in the cuts, so no replay would do.
+    /// Such a change has been made. That file is now only in the output snapshots, so no replay would do.
     has_lost_map: bool,
-    /// A signal to the worker that has a cut ahead of it, and the process that it is for.
+    /// A signal to the worker that has an output snapshot ahead of it, and the process that it is for.
     covered_signal: Option<(i32, u64)>,
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
@@ -98,7 +98,7 @@ pub fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
 }
 
 pub fn end_task() {
-    with_state(|state| std::mem::replace(state, NEW).note_cut(false));
+    with_state(|state| std::mem::replace(state, NEW).note_output_snapshot(false));
 }
 
 fn stamp_of(path: &Path) -> Stamp {
@@ -107,7 +107,8 @@ fn stamp_of(path: &Path) -> Stamp {
         .map(|it| if it.is_dir() { (it.ino(), 0, 0) } else { (it.ino(), it.len(), it.mtime_nsec()) })
 }
 
-/// Ahead of a copy of the work item's files, which a cut or an image will hold. The children run on until its pause.
+/// Ahead of a copy of the work item's files, which an output snapshot or an image will hold. The children run on until
+/// its pause.
 pub fn note_copy() {
     with_state(|state| {
         state.forget_past();
@@ -129,7 +130,7 @@ pub fn note_pause() -> bool {
 
 pub fn serve() {
     let (mut life, mut has_asked, mut preferred) = (incarnation(), true, 0);
-    // A cut that keeps a child waiting needs the interpreter, whose holder may be waiting for that child.
+    // An output snapshot that keeps a child waiting needs the interpreter, whose holder may be waiting for that child.
     let mut borrowing = None;
     loop {
         let Some(link) = super::link() else {
@@ -138,7 +139,7 @@ pub fn serve() {
             continue;
         };
         let step = with_state(|state| {
-            if held::is_cut_under_way() || super::link().is_none() {
+            if held::is_output_snapshot_under_way() || super::link().is_none() {
                 return Ok(Step::Later);
             }
             if std::mem::replace(&mut life, incarnation()) != life {
@@ -150,34 +151,34 @@ pub fn serve() {
             if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_TIMEOUT) || !write_lease::is_held() {
                 return Ok(Step::Later);
             }
-            if state.copiers.time_until_cut().is_some_and(|it| it.is_zero()) {
+            if state.copiers.time_until_output_snapshot().is_some_and(|it| it.is_zero()) {
                 return Ok(Step::Overdue);
             }
             let call = calls::simplified(link.take_call()?);
             has_asked = false;
             state.handle(link, &call)
         });
-        borrowing.take_if(|_| !matches!(step, Ok(Step::Later)) || !held::is_cut_under_way());
+        borrowing.take_if(|_| !matches!(step, Ok(Step::Later)) || !held::is_output_snapshot_under_way());
         match step {
             Ok(Step::Answered) => {}
             Ok(Step::Later) => {
                 (has_asked && borrowing.is_none()).then(|| await_call(link));
-                if held::is_cut_under_way() {
+                if held::is_output_snapshot_under_way() {
                     borrowing.get_or_insert_with(|| (lending::Borrower::begin(), lending::watch())).1();
                 }
-                thread::sleep(cutting::TICK);
+                thread::sleep(output_snapshots::TICK);
             }
-            Ok(Step::NeedsCut(thread)) => {
+            Ok(Step::NeedsOutputSnapshot(thread)) => {
                 preferred = thread;
                 cover();
             }
             Ok(Step::Overdue) => {
-                let is_kept = cutting::gate().is_some_and(|gate| gate.is_covered());
-                with_state(|state| state.copiers.take_need_of_cut(is_kept)).then(cover);
+                let is_kept = output_snapshots::gate().is_some_and(|gate| gate.is_covered());
+                with_state(|state| state.copiers.take_need_of_output_snapshot(is_kept)).then(cover);
             }
             Ok(Step::Signals(call, signal)) => {
-                // Restored from a cut, it would only do so again. One that is started anew may find a marker that it
-                // has left.
+                // Restored from an output snapshot, it would only do so again. One that is started anew may find a
+                // marker that it has left.
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &send_signal(&call))));
             }
@@ -201,7 +202,7 @@ pub fn serve() {
 }
 
 fn await_call(link: Link) {
-    let timeout = with_state(|state| state.copiers.time_until_cut()).and_then(|it| it.try_into().ok());
+    let timeout = with_state(|state| state.copiers.time_until_output_snapshot()).and_then(|it| it.try_into().ok());
     _ = poll(&mut [PollFd::new(&link.0, PollFlags::IN)], timeout.as_ref());
 }
 
@@ -209,8 +210,8 @@ enum Step {
     Answered,
     Later,
     /// Its pause has this thread make its call again.
-    NeedsCut(i32),
-    /// A copier's files have gone without a cut for long enough.
+    NeedsOutputSnapshot(i32),
+    /// A copier's files have gone without an output snapshot for long enough.
     Overdue,
     Signals(HeldCall, i32),
     /// It may show what the worker has stored in memory that they share.
@@ -218,20 +219,21 @@ enum Step {
     Maps(HeldCall, Subject),
 }
 
-/// Returns the call's answer, unless it has had a cut, and so is about to be made again.
+/// Returns the call's answer, unless it has had an output snapshot, and so is about to be made again.
 fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
     if let Some(answer) = maps::permitted(call) {
         return Some(answer);
     }
-    if cutting::is_possible() && cutting::begin() && maps::prepare(call, subject) {
+    if output_snapshots::is_possible() && output_snapshots::begin() && maps::prepare(call, subject) {
         [&super::HAS_CHANGES, &super::HAS_LASTING_CHANGES].iter().for_each(|it| it.store(true, SeqCst));
-        match take_cut() {
+        match take_output_snapshot() {
             Outcome::Taken => return None,
             Outcome::Superseded => return Some(Answer::Return(-libc::EIO as i64)),
             Outcome::Refused => leave_to_history(),
         }
     }
-    // An earlier cut would repeat its stores in silence. A replay warns, or has a copy of what a fork inherits.
+    // An earlier output snapshot would repeat its stores in silence. A replay warns, or has a copy of what a fork
+    // inherits.
     if matches!(subject, Subject::File(_)) && call.arguments[2] as i32 & libc::PROT_WRITE != 0 {
         super::announce(leave_to_history);
     }
@@ -243,33 +245,33 @@ fn send_signal(call: &HeldCall) -> Answer {
 }
 
 fn leave_to_history() {
-    cutting::gate().inspect(|gate| gate.leave_behind());
+    output_snapshots::gate().inspect(|gate| gate.leave_behind());
 }
 
 fn cover() {
     super::HAS_CHANGES.store(true, SeqCst);
-    super::announce(cut_or_do_without);
+    super::announce(snapshot_or_do_without);
 }
 
-fn cut_or_do_without() {
-    if !cutting::is_possible() {
-        with_state(|state| state.copiers.note_cut(false));
-        return super::note_lack_of_cut();
+fn snapshot_or_do_without() {
+    if !output_snapshots::is_possible() {
+        with_state(|state| state.copiers.note_output_snapshot(false));
+        return super::note_lack_of_output_snapshot();
     }
-    match take_cut() {
+    match take_output_snapshot() {
         Outcome::Taken => {}
         Outcome::Refused => {
             leave_to_history();
-            super::note_lack_of_cut();
+            super::note_lack_of_output_snapshot();
         }
         Outcome::Superseded => with_state(|state| state.is_superseded = true),
     }
 }
 
-fn take_cut() -> Outcome {
+fn take_output_snapshot() -> Outcome {
     let _covering = held::Covering::begin();
-    let (life, outcome) = (incarnation(), held::take_cut(None));
-    with_state(|state| (life == incarnation()).then(|| state.note_cut(matches!(outcome, Outcome::Taken))));
+    let (life, outcome) = (incarnation(), held::take_output_snapshot(None));
+    with_state(|state| (life == incarnation()).then(|| state.note_output_snapshot(matches!(outcome, Outcome::Taken))));
     outcome
 }
 
@@ -278,26 +280,26 @@ impl State {
         std::mem::take(&mut self.has_paused).then(|| self.recent.clear());
     }
 
-    fn note_cut(&mut self, is_saved: bool) {
-        self.scratch.note_cut(is_saved);
-        self.copiers.note_cut(is_saved);
+    fn note_output_snapshot(&mut self, is_saved: bool) {
+        self.scratch.note_output_snapshot(is_saved);
+        self.copiers.note_output_snapshot(is_saved);
     }
 
-    pub fn come_back(&mut self, is_from_cut: bool) {
+    pub fn come_back(&mut self, is_from_output_snapshot: bool) {
         self.copied_at = None;
-        self.scratch.come_back(is_from_cut);
+        self.scratch.come_back(is_from_output_snapshot);
         self.copiers.come_back();
-        // Unless it has been made, it waits for another cut, which looks at the files that are here.
+        // Unless it has been made, it waits for another output snapshot, which looks at the files that are here.
         let permitted = self.permitted.take();
         self.made.extend(permitted.and_then(|(change, sign)| change.result_since(sign).map(|it| (change, it))));
-        is_from_cut.then(|| self.growing.cut_back());
+        is_from_output_snapshot.then(|| self.growing.cut_back());
     }
 
-    /// If the worker has been restored since the cut, that signal is taken to be what ended it.
+    /// If the worker has been restored since the output snapshot, that signal is taken to be what ended it.
     fn signal_once(&mut self, link: Link, call: &HeldCall, signal: i32) -> io::Result<Step> {
         let Some((_, target)) = self.covered_signal.take_if(|(covered, _)| *covered == signal) else {
             self.covered_signal = Some((signal, held::this_process()));
-            return Ok(Step::NeedsCut(call.thread));
+            return Ok(Step::NeedsOutputSnapshot(call.thread));
         };
         let answer = if target == held::this_process() { send_signal(call) } else { Answer::Return(0) };
         link.answer(call, &answer).map(|_| Step::Answered)
@@ -305,7 +307,7 @@ impl State {
 
     fn handle(&mut self, link: Link, call: &HeldCall) -> io::Result<Step> {
         if let Some(signal) = super::signals::for_worker(&former_pids::translated(*call)) {
-            return if self.has_lost_map && cutting::has_begun() {
+            return if self.has_lost_map && output_snapshots::has_begun() {
                 self.signal_once(link, call, signal)
             } else {
                 Ok(Step::Signals(*call, signal))
@@ -314,9 +316,9 @@ impl State {
         if let Some(answer) = former_pids::answer(call) {
             return link.answer(call, &answer).map(|_| Step::Answered);
         }
-        // No cut from before that may be the last, or a restore would not know that it may have.
+        // No output snapshot from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
-            return Ok(Step::NeedsCut(call.thread));
+            return Ok(Step::NeedsOutputSnapshot(call.thread));
         }
         if call.sends_locally().is_some() {
             return match upwell_interpose::shares_data() {
@@ -369,12 +371,12 @@ impl State {
                 self.copiers.begin_batch(call.thread, folder, !is_new_file);
             }
             super::HAS_LASTING_CHANGES.fetch_or(!self.is_repeatable(&change, flags), SeqCst);
-            self.scratch.prepare_for_cut();
+            self.scratch.prepare_for_output_snapshot();
             self.permitted = Some((change.clone(), change.sign()));
             let losing = if change.deed == Deed::Remove { Some(&change.path) } else { change.target() };
             self.doomed = losing.and_then(|it| crate::files::protected::doom(it));
             self.has_lost_map |= self.doomed.is_some();
-            return Ok(Step::NeedsCut(call.thread));
+            return Ok(Step::NeedsOutputSnapshot(call.thread));
         }
         self.forget_past();
         for path in [&change.path].into_iter().chain(change.target()) {

@@ -1,4 +1,4 @@
-//! With no net, no child's calls are caught either.
+//! With no interception, no child's calls are caught either.
 
 use std::{ffi::OsString, io, os::fd::OwnedFd};
 

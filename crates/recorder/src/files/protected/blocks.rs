@@ -34,7 +34,7 @@ pub struct Map {
     pub alias: usize,
 }
 
-/// What a replay of the running stretch would know of the file, with no cut.
+/// What a replay of the running stretch would know of the file, with no output snapshot.
 #[derive(Clone, Copy, Default)]
 pub enum Originals {
     #[default]
@@ -64,7 +64,7 @@ pub struct MappedFile {
     pub readers: Vec<Map>,
     pub originals: Originals,
     pub path: PathBuf,
-    /// The threads whose present turns began with a copy of it. They are of an actor that has no cuts.
+    /// The threads whose present turns began with a copy of it. They are of an actor that has no output snapshots.
     pub copied_for: Vec<pthread_t>,
     /// By their first places.
     pub runs: BTreeMap<usize, Run>,
@@ -169,12 +169,12 @@ impl MappedFile {
     }
 
     /// For a file that is closed. Returns each new run's first place, and its memory.
-    pub fn add_runs(&mut self, memory: &Range<usize>, has_cuts: bool) -> Vec<(usize, Range<usize>)> {
-        self.keep_within_budget(has_cuts);
+    pub fn add_runs(&mut self, memory: &Range<usize>, has_output_snapshots: bool) -> Vec<(usize, Range<usize>)> {
+        self.keep_within_budget(has_output_snapshots);
         let wanted: Vec<_> = self.places_of(memory.clone()).map(|(map, places)| (map.places(), places)).collect();
         let mut added = Vec::new();
         for (bounds, places) in wanted {
-            let is_free = !has_cuts && matches!(self.originals, Originals::Copied(_));
+            let is_free = !has_output_snapshots && matches!(self.originals, Originals::Copied(_));
             let places = if is_free { bounds.clone() } else { places };
             let places = (places.start / BLOCK_BYTES * BLOCK_BYTES).max(bounds.start)..places.end;
             while let Some(gap) = self.gap_in(places.clone()) {
@@ -193,9 +193,9 @@ impl MappedFile {
     }
 
     /// The save that follows makes all earlier stores part of the past.
-    fn keep_within_budget(&mut self, has_cuts: bool) {
+    fn keep_within_budget(&mut self, has_output_snapshots: bool) {
         let size_bytes: usize = self.runs.values().map(|it| it.places.len()).sum();
-        if self.runs.len() >= MAX_RUNS || (has_cuts && size_bytes >= FIRST_BUDGET_BYTES << self.doublings) {
+        if self.runs.len() >= MAX_RUNS || (has_output_snapshots && size_bytes >= FIRST_BUDGET_BYTES << self.doublings) {
             let runs = self.runs.extract_if(.., |_, run| run.view.is_none());
             self.given_up.extend(runs.map(|(_, run)| run.places));
         }

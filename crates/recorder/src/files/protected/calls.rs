@@ -15,7 +15,7 @@ use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
 use super::{IS_OPEN, STATE, State, admit, faults, lock, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::input_log::fill;
-use crate::files::{children, cutting, held, native, opened};
+use crate::files::{children, held, native, opened, output_snapshots};
 
 const MAX_PIECES: usize = 1024;
 const MAX_YIELDS: usize = 10_000;
@@ -181,15 +181,15 @@ fn cover_release(call: &Syscall) {
         }
         _ => false,
     };
-    if is_release && descriptor >= 0 && HAS_STORED.load(SeqCst) && cutting::is_possible() {
+    if is_release && descriptor >= 0 && HAS_STORED.load(SeqCst) && output_snapshots::is_possible() {
         let _covering = held::Covering::begin();
         super::catch_up(true);
         held::note_changes();
-        cutting::without_interpreter(|| held::take_cut(Some(descriptor)));
+        output_snapshots::without_interpreter(|| held::take_output_snapshot(Some(descriptor)));
     }
 }
 
-/// The lost attempt made no store after this one with no cut. But a replay's child makes its stores again.
+/// The lost attempt made no store after this one with no output snapshot. But a replay's child makes its stores again.
 fn prepare_fork() {
     with_state(|state| {
         state.has_restored_views.then(|| state.end_restored_views());

@@ -9,7 +9,8 @@ use libc::{SIGSEGV, SIGTRAP, siginfo_t, ucontext_t};
 use super::spans;
 use crate::claims::programs_syscall;
 
-/// The handler's own stack may be small. So it makes this call, which has no such arguments, and the net answers it.
+/// The handler's own stack may be small. So it makes this call, which has no such arguments, and interception answers
+/// it.
 pub const REPORT: c_long = libc::SYS_sched_yield;
 pub const OF_STORE: usize = 0x7570_7765_6c6c_2d66;
 pub const OF_STEP: usize = 0x7570_7765_6c6c_2d73;

@@ -10,7 +10,7 @@ use upwell_interpose::exempt;
 use super::blocks::MappedFile;
 use super::{fence, spans};
 use crate::files::stopwatch::Stopwatch;
-use crate::files::{children, cutting, held, repeats};
+use crate::files::{children, held, output_snapshots, repeats};
 
 const TICK: Duration = Duration::from_millis(5);
 /// A fork that has ended never answers.
@@ -62,7 +62,7 @@ impl Loan {
 }
 
 /// Before views end. The lost attempt's forks may have got further than these have by now, unless no fork could run
-/// until it had a cut.
+/// until it had an output snapshot.
 pub fn await_stores() {
     let (mut stopwatch, mut waited) = (Stopwatch::new(), Duration::ZERO);
     let in_doubt =
@@ -77,7 +77,7 @@ pub fn await_stores() {
                 break;
             }
             let _covering = held::Covering::begin();
-            cutting::without_interpreter(|| thread::sleep(TICK));
+            output_snapshots::without_interpreter(|| thread::sleep(TICK));
             waited += exempt(|| stopwatch.lap(&forks));
         }
     }

@@ -1,9 +1,9 @@
 //! Stores to writable maps, which no system call shows: see `journal/stores-to-maps.md`.
 //!
 //! Such a map is *closed*, which is to say read-only, whenever its process has learned anything that is not saved. The
-//! next store faults, and waits for a save that has what its blocks hold: a cut, or else the step's input log. Only
-//! then are those blocks opened. So a recovery makes again every store that the lost attempt may have made, and does so
-//! in [`views`].
+//! next store faults, and waits for a save that has what its blocks hold: an output snapshot, or else the step's input
+//! log. Only then are those blocks opened. So a recovery makes again every store that the lost attempt may have made,
+//! and does so in [`views`].
 
 mod blocks;
 mod calls;
@@ -37,14 +37,14 @@ pub use self::fence::{await_lease, fence_fork};
 pub use self::native_forks::{call_before_native_forks, expect_pythons_fork};
 pub use self::preemption::handle_wait;
 pub use self::segments::carry;
-use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
+use super::output_snapshots::{self, Outcome::Taken};
 use super::stopwatch::Stopwatch;
 use super::{children, covered, held, loans, repeats};
 use crate::nondeterminism::Nondeterminism;
 
 const TICK: Duration = Duration::from_millis(20);
-/// Blocks stay open for so long after a cut, or for so many times as long as that took.
+/// Blocks stay open for so long after an output snapshot, or for so many times as long as that took.
 const LEAST_OPENING: Duration = Duration::from_millis(250);
 const OPENING_RATIO: u32 = 4;
 /// A restored process has made the lost attempt's stores once it has run so many times as long as that could.
@@ -61,7 +61,8 @@ struct State {
     storing: Vec<pthread_t>,
     /// Those that stand in a store until it has been saved.
     waiting: Vec<pthread_t>,
-    /// The one of those that takes the interpreter back from its cut. A request for that would outlast the opening.
+    /// The one of those that takes the interpreter back from its output snapshot. A request for that would outlast the
+    /// opening.
     resuming: Option<pthread_t>,
     /// In a restored process: those that have yet to get as far as the lost attempt may have.
     behind: Vec<pthread_t>,
@@ -72,8 +73,8 @@ struct State {
     opening: Duration,
     open_for: Duration,
     is_ticking: bool,
-    /// Since it began to tick, blocks have been opened that a cut answers for.
-    rests_on_cut: bool,
+    /// Since it began to tick, blocks have been opened that an output snapshot answers for.
+    rests_on_output_snapshot: bool,
     fence: fence::Fence,
 }
 
@@ -173,7 +174,8 @@ pub fn release(address: usize) {
     calls::remove_maps(address..address + 1);
 }
 
-/// For a path that is about to be removed or replaced. If a map's file has it, cuts take that along while this lasts.
+/// For a path that is about to be removed or replaced. If a map's file has it, output snapshots take that along while
+/// this lasts.
 pub fn doom(path: &Path) -> Option<held::Doomed> {
     let is_mapped = spans::has_any() && path.symlink_metadata().is_ok_and(|it| spans::has_inode(it.ino()));
     is_mapped.then(|| held::Doomed::begin(path.into()))
@@ -224,7 +226,7 @@ fn admit(wanted: Range<usize>) -> bool {
         return true;
     }
     let _covering = held::Covering::begin();
-    let _turn = TURN.try_lock().unwrap_or_else(|_| cutting::without_interpreter(|| lock(&TURN)));
+    let _turn = TURN.try_lock().unwrap_or_else(|_| output_snapshots::without_interpreter(|| lock(&TURN)));
     if !with_state(is_ready) {
         save_and_open(&wanted);
     }
@@ -233,11 +235,11 @@ fn admit(wanted: Range<usize>) -> bool {
 }
 
 fn save_and_open(wanted: &Range<usize>) {
-    let has_cuts = cutting::gate().is_some_and(|it| it.is_armed());
+    let has_output_snapshots = output_snapshots::gate().is_some_and(|it| it.is_armed());
     let added: Vec<_> = with_state(|state| {
         state.close();
         let files = state.files.values_mut().filter(|it| it.places_of(wanted.clone()).next().is_some());
-        files.map(|file| (file.originals, file.add_runs(wanted, has_cuts))).collect()
+        files.map(|file| (file.originals, file.add_runs(wanted, has_output_snapshots))).collect()
     });
     let mut lacks_originals = false;
     let mut is_logged = |(originals, runs): &(Originals, Vec<_>)| match *originals {
@@ -251,44 +253,49 @@ fn save_and_open(wanted: &Range<usize>) {
             false
         }
     };
-    let needs_cut = added.iter().filter(|it| !is_logged(it)).count() > 0;
+    let needs_output_snapshot = added.iter().filter(|it| !is_logged(it)).count() > 0;
     let input_logs = || added.iter().filter_map(|(originals, _)| originals.input_log());
     let began = Instant::now();
-    let is_past = !needs_cut && added.iter().all(|it| it.1.is_empty()) && input_logs().all(InputLog::is_replaying);
-    let reads_afresh = held::READS_AFRESH.load(SeqCst) && !cutting::is_unrecorded();
-    let is_cut = !is_past && (has_cuts || needs_cut || reads_afresh) && cutting::is_possible() && {
-        input_logs().for_each(|input_log| {
-            _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
-        });
-        // A replay would leave out its stores of the past, and so not notice that they differ.
-        (needs_cut || covered::may_differ() || reads_afresh || Nondeterminism::must_read_afresh())
-            .then(held::note_changes);
-        segments::await_makers();
-        let lends = loans::would_lend();
-        let outcome = cutting::without_interpreter(|| {
-            let outcome = cutting::take();
-            with_state(|state| state.resuming = (lends && matches!(outcome, Taken)).then(this_thread));
-            outcome
-        });
-        held::await_locks();
-        matches!(outcome, Taken)
-    };
-    if !is_cut && lacks_originals {
+    let is_past =
+        !needs_output_snapshot && added.iter().all(|it| it.1.is_empty()) && input_logs().all(InputLog::is_replaying);
+    let reads_afresh = held::READS_AFRESH.load(SeqCst) && !output_snapshots::is_unrecorded();
+    let is_in_output_snapshot = !is_past
+        && (has_output_snapshots || needs_output_snapshot || reads_afresh)
+        && output_snapshots::is_possible()
+        && {
+            input_logs().for_each(|input_log| {
+                _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
+            });
+            // A replay would leave out its stores of the past, and so not notice that they differ.
+            (needs_output_snapshot || covered::may_differ() || reads_afresh || Nondeterminism::must_read_afresh())
+                .then(held::note_changes);
+            segments::await_makers();
+            let lends = loans::would_lend();
+            let outcome = output_snapshots::without_interpreter(|| {
+                let outcome = output_snapshots::take();
+                with_state(|state| state.resuming = (lends && matches!(outcome, Taken)).then(this_thread));
+                outcome
+            });
+            held::await_locks();
+            matches!(outcome, Taken)
+        };
+    if !is_in_output_snapshot && lacks_originals {
         note_unsaved_stores(wanted);
     }
-    if !is_cut && !is_past {
+    if !is_in_output_snapshot && !is_past {
         input_logs()
             .for_each(|input_log| _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save()));
     }
-    cutting::end_if_orphaned();
+    output_snapshots::end_if_orphaned();
     if !write_lease::is_held() {
-        cutting::without_interpreter(fence::await_lease);
+        output_snapshots::without_interpreter(fence::await_lease);
     }
     let may_be_given_up = write_lease::until_us() != upwell_link::write_lease::UNLIMITED;
     let starts_ticking = with_state(|state| {
-        state.rests_on_cut |= is_cut || state.has_restored_views;
-        let starts_ticking = (state.rests_on_cut || may_be_given_up) && !mem::replace(&mut state.is_ticking, true);
-        is_cut.then(|| preemption::begin_turn(began.elapsed()));
+        state.rests_on_output_snapshot |= is_in_output_snapshot || state.has_restored_views;
+        let starts_ticking =
+            (state.rests_on_output_snapshot || may_be_given_up) && !mem::replace(&mut state.is_ticking, true);
+        is_in_output_snapshot.then(|| preemption::begin_turn(began.elapsed()));
         state.resuming = None;
         state.races.begin_opening();
         state.open();
@@ -312,7 +319,9 @@ fn note_unsaved_stores(wanted: &Range<usize>) {
         let file = state.file_at(wanted.start).filter(|it| !it.copied_for.contains(&this_thread()))?;
         Some(file.path.clone())
     };
-    if let Some(path) = with_state(unsaved).filter(|_| cutting::gate().is_some() && !cutting::is_unrecorded()) {
+    if let Some(path) =
+        with_state(unsaved).filter(|_| output_snapshots::gate().is_some() && !output_snapshots::is_unrecorded())
+    {
         crate::nondeterminism::note();
         repeats::save(&repeats::note_change(&path, repeats::WriteMode::Tolerable));
     }
@@ -366,11 +375,11 @@ fn block_signals() {
     }
 }
 
-/// Renews the fence, bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a
-/// pause of the whole process uses up nothing.
+/// Renews the fence, bounds what an output snapshot leaves in doubt, and has another follow the last store. Ticks are
+/// counted, so that a pause of the whole process uses up nothing.
 fn tick() {
     begin_thread();
-    let (mut in_doubt, mut in_doubt_for, mut needs_cut) = (0, Duration::ZERO, false);
+    let (mut in_doubt, mut in_doubt_for, mut needs_output_snapshot) = (0, Duration::ZERO, false);
     let mut stopwatch = Stopwatch::new();
     let mut look = |state: &mut State, lap: Duration| {
         let opening = state.opening.max(LEAST_OPENING);
@@ -382,7 +391,7 @@ fn tick() {
             if pages == 0 || in_doubt_for > opening * TIMEOUT_RATIO {
                 state.end_restored_views();
             }
-        } else if state.open_for > opening && state.rests_on_cut && !children::maps::has_views() {
+        } else if state.open_for > opening && state.rests_on_output_snapshot && !children::maps::has_views() {
             in_doubt = 0;
             state.close();
         }
@@ -390,7 +399,7 @@ fn tick() {
             state.close();
         }
         state.is_ticking = IS_OPEN.load(SeqCst) || state.has_restored_views || !state.waiting.is_empty();
-        needs_cut = !state.is_ticking && mem::take(&mut state.rests_on_cut);
+        needs_output_snapshot = !state.is_ticking && mem::take(&mut state.rests_on_output_snapshot);
         state.is_ticking
     };
     loop {
@@ -403,9 +412,9 @@ fn tick() {
             break;
         }
     }
-    if needs_cut {
+    if needs_output_snapshot {
         segments::await_makers();
-        _ = cutting::gate().map(|gate| gate.wish_for_cut());
+        _ = output_snapshots::gate().map(|gate| gate.want_output_snapshot());
     }
 }
 
@@ -470,7 +479,7 @@ fn await_other_threads() {
     let (mut stopwatch, mut waited) = (Stopwatch::new(), Duration::ZERO);
     let limit = |state: &State| LEAST_OPENING * if state.races.has_raced { TIMEOUT_RATIO } else { 1 };
     while with_state(|it| waited < limit(it) && it.is_in_doubt()) {
-        cutting::without_interpreter(|| thread::sleep(TICK));
+        output_snapshots::without_interpreter(|| thread::sleep(TICK));
         waited += upwell_interpose::exempt(|| stopwatch.lap(&[std::process::id() as i32]));
     }
 }
@@ -495,7 +504,7 @@ pub fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
 pub fn begin_logged(address: usize, site: Site, has_views: bool, is_enough: bool) {
     let Some(input_log) = InputLog::of_this_thread().filter(|_| spans::has_any()) else { return };
     let past = recall(input_log, site);
-    if past.is_empty() && cutting::gate().is_some_and(|it| it.is_covered()) {
+    if past.is_empty() && output_snapshots::gate().is_some_and(|it| it.is_covered()) {
         return;
     }
     with_state(|state| {
@@ -531,7 +540,7 @@ pub fn catch_up(is_news: bool) {
         state.files.values_mut().for_each(|it| it.publish(is_news || state.has_restored_views));
     });
     rest();
-    let is_durable = cutting::gate().is_some();
+    let is_durable = output_snapshots::gate().is_some();
     with_state(|state| {
         for file in state.files.values_mut() {
             if is_news {

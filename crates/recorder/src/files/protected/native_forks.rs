@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use pyo3::prelude::*;
 
 use super::{spans, this_thread};
-use crate::files::{children, cutting, loans};
+use crate::files::{children, loans, output_snapshots};
 
-/// Lets a replay of work with no cuts give the fork a view, or find that it cannot.
+/// Lets a replay of work with no output snapshots give the fork a view, or find that it cannot.
 static PREPARE: OnceLock<Py<PyAny>> = OnceLock::new();
 /// The thread whose fork is Python's own.
 static PYTHONS: AtomicU64 = AtomicU64::new(0);
@@ -22,13 +22,13 @@ pub fn expect_pythons_fork() {
     PYTHONS.store(this_thread(), SeqCst);
 }
 
-fn may_have_cut() -> bool {
-    cutting::is_possible() && cutting::without_interpreter(cutting::begin)
+fn may_have_output_snapshot() -> bool {
+    output_snapshots::is_possible() && output_snapshots::without_interpreter(output_snapshots::begin)
 }
 
 extern "C" fn before() {
     HAS_MAPS.store(spans::has_any(), SeqCst);
-    if PYTHONS.load(SeqCst) == this_thread() || !spans::has_any() || may_have_cut() {
+    if PYTHONS.load(SeqCst) == this_thread() || !spans::has_any() || may_have_output_snapshot() {
         return;
     }
     if let Some(prepare) = PREPARE.get().filter(|_| loans::is_pythons_thread()) {

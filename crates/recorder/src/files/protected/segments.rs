@@ -1,5 +1,5 @@
 //! A segment of shared memory goes with its machine, and only its maker's checkpoints carry it. So another work item
-//! that has stored there shows nothing until the maker has taken a cut.
+//! that has stored there shows nothing until the maker has taken an output snapshot.
 //!
 //! They speak by attributes of the segment, most of which are times. An image need hold nothing for that.
 
@@ -15,10 +15,10 @@ use upwell_client::{Clock, Recorder};
 use upwell_protocol::CallerId;
 
 use super::{lock, spans};
-use crate::files::{cutting, held, is_own, repeats};
+use crate::files::{held, is_own, output_snapshots, repeats};
 
 const ASKED: &str = "user.upwell.asked";
-/// When the maker began the last cut that it has saved.
+/// When the maker began the last output snapshot that it has saved.
 const SAVED: &str = "user.upwell.saved";
 const LOOKED: &str = "user.upwell.looked";
 /// Stands for the maker's process.
@@ -29,8 +29,9 @@ const BUSY_NS: i64 = 1_000_000_000;
 /// A maker that has not looked for so long, and whose process is not to be seen, has ended.
 const TIMEOUT_NS: i64 = 20_000_000_000;
 const SLOW_MAKER: &str = "A task or actor that has stored to shared memory waits for its maker to take a snapshot.";
-const NO_CUTS: &str = "A task or actor that can have no cut has made shared memory, to which others store. If its machine dies, \
-    what they have stored since its last reply is lost. Have an actor with no GPU and no `__upwell_save__` make it.";
+const NO_OUTPUT_SNAPSHOTS: &str = "A task or actor that can have no output snapshot has made shared memory, \
+    to which others store. If its machine dies, what they have stored since its last reply is lost. Have an actor \
+    with no GPU and no `__upwell_save__` make it.";
 
 static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
@@ -71,7 +72,7 @@ fn has_maker(path: &Path) -> bool {
 
 /// The work item has made this one.
 pub fn carry(path: PathBuf) {
-    if upwell_interpose::is_up() && !spans::is_in_fork() && cutting::gate().is_some() {
+    if upwell_interpose::is_up() && !spans::is_in_fork() && output_snapshots::gate().is_some() {
         note_look(&path, Clock::Wall.real_ns());
         let driver = Recorder(crate::inputs::session()).driver();
         let (mut carried, serve) = (lock(&CARRIED), move || serve(driver));
@@ -95,9 +96,11 @@ fn serve(driver: Option<CallerId>) {
         paths.iter().filter(|it| now_ns - read(it, LOOKED) > BUSY_NS).for_each(|it| note_look(it, now_ns));
         if paths.iter().any(|it| read(it, ASKED) > read(it, SAVED)) && !held::is_unsettled() {
             held::note_changes();
-            cutting::is_possible().then(|| held::take_cut(None));
-            if let Some(driver) = driver.filter(|_| cutting::is_forbidden() && !mem::replace(&mut has_warned, true)) {
-                repeats::warn(driver, NO_CUTS.into());
+            output_snapshots::is_possible().then(|| held::take_output_snapshot(None));
+            if let Some(driver) =
+                driver.filter(|_| output_snapshots::is_forbidden() && !mem::replace(&mut has_warned, true))
+            {
+                repeats::warn(driver, NO_OUTPUT_SNAPSHOTS.into());
             }
             paths.iter().for_each(|it| write(it, SAVED, now_ns));
         }
@@ -119,7 +122,7 @@ pub fn await_makers() {
     }
     static TURN: Mutex<()> = Mutex::new(());
     let _covering = held::Covering::begin();
-    cutting::without_interpreter(|| {
+    output_snapshots::without_interpreter(|| {
         let (_turn, asked_ns) = (lock(&TURN), Clock::Wall.real_ns());
         let paths = mem::take(&mut *lock(&UNSAVED));
         for path in &paths {

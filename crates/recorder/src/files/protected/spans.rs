@@ -68,8 +68,8 @@ pub unsafe fn duplicate(source: usize, length: usize, target: Option<usize>) -> 
     (made != libc::MAP_FAILED).then(|| made.expose_provenance())
 }
 
-/// For a thread that the net has lost, or a fork by a bare system call, whose store cannot be seen to. False if that is
-/// in no map.
+/// For a thread that interception has lost, or a fork by a bare system call, whose store cannot be seen to. False if
+/// that is in no map.
 pub fn lift_at(address: usize) -> bool {
     let lift = |(span, _): (Range<usize>, _)| {
         crate::files::children::maps::announce_fork(true);

@@ -1,4 +1,4 @@
-//! No other processor has the net, so no map is protected there.
+//! No other processor has interception, so no map is protected there.
 
 use std::{ops::Range, path::PathBuf};
 

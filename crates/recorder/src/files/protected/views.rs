@@ -30,7 +30,7 @@ pub struct View {
 }
 
 impl Run {
-    /// A cut holds private memory more readily.
+    /// An output snapshot holds private memory more readily.
     fn show(&self, bytes: &[u8], maps: [&[Map]; 2], sharing: i32) {
         let found = maps.into_iter().flatten().filter_map(|map| Some((map.span.start, map.find(&self.places)?)));
         let others = found.filter(|(start, (_, at))| start + at != self.address);

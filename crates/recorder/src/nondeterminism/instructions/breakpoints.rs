@@ -106,7 +106,7 @@ pub fn arm() -> bool {
     if !IS_ANY_UNARMED.load(SeqCst) {
         return false;
     }
-    // Only the net keeps the signal from being blocked, and could say that the program has taken it over.
+    // Only interception keeps the signal from being blocked, and could say that the program has taken it over.
     if !upwell_interpose::is_up() {
         return sites().any(|site| !site.is_installed.load(SeqCst));
     }
@@ -141,7 +141,7 @@ fn set_handler() {
         }
         FIRST_TIME.call_once(|| {
             upwell_interpose::before_new_trap_action(step_aside);
-            // A fork has no net to keep the signal from being blocked.
+            // A fork has no interception to keep the signal from being blocked.
             libc::pthread_atfork(None, None, Some(disarm_all));
         });
     }
@@ -174,7 +174,7 @@ extern "C" fn handle(signal: c_int, info: *mut libc::siginfo_t, context: &mut li
     if is_installed && upwell_interpose::is_claimed() {
         return emulate(site, registers);
     }
-    // A library's own thread times its idling so, as OpenBLAS's do. That it has run at all is noticed by the net.
+    // A library's own thread times its idling so, as OpenBLAS's do. That it has run at all is noticed by interception.
     // SAFETY: it only reads a key of the thread's.
     if !is_installed || !unsafe { pyo3::ffi::PyGILState_GetThisThreadState() }.is_null() {
         MAY_HAVE_RUN.store(true, SeqCst);

@@ -125,7 +125,7 @@ fn forget_unloaded(searched: &mut Searched) {
     }
 }
 
-/// A place in each library that the net's hooks call with every signal blocked. They use the counter only to spin.
+/// A place in each library that interception's hooks call with every signal blocked. They use the counter only to spin.
 fn exempt_code() -> Vec<*const u8> {
     // SAFETY: each name ends with a NUL.
     let named = [c"syscall", c"malloc", c"__tls_get_addr"]

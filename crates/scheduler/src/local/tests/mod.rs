@@ -435,8 +435,8 @@ fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
         while let Some(work_item) = local.start(now) {
             callers.push_back((work_item, local.block(work_item, 0)));
         }
-        let (work_item, spell) = callers.pop_front().unwrap();
-        local.unblock(work_item, spell);
+        let (work_item, blocked_period) = callers.pop_front().unwrap();
+        local.unblock(work_item, blocked_period);
         callers.push_back((work_item, local.block(work_item, 0)));
     }
     assert!((100..300).contains(&callers.len()), "{} after a minute", callers.len());

@@ -10,7 +10,7 @@ use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 use super::{COUNTED, TARGET, add_watch, create, events_in, marks_of, mask_of, paths};
-use crate::cut::watch::out_of_the_way;
+use crate::output_snapshot::watch::out_of_the_way;
 use crate::sys::{self, borrow};
 
 /// As many as a user may have, by default.
@@ -20,7 +20,7 @@ const HISTORY_BYTES: usize = 9 << 20;
 /// Tells a twin from whatever has taken its number, if the program has closed that.
 const FLAGS: OFlags = OFlags::APPEND.union(OFlags::NONBLOCK);
 
-/// None of this is in the heap, which no cut can use.
+/// None of this is in the heap, which no output snapshot can use.
 static TWINS: Mutex<[Twin; MAX_TWINS]> =
     Mutex::new([const { Twin { instance: -1, own: -1, history: None, used_bytes: 0 } }; MAX_TWINS]);
 

@@ -1,4 +1,5 @@
-"""Says when the cuts of an actor with recorded turns may end, and when its replay is too long to do without them."""
+"""Says when the output snapshots of an actor with recorded turns may end, and when its replay is too long to do without
+them."""
 
 from __future__ import annotations
 
@@ -8,7 +9,8 @@ from upwell._core.recording import unrecorded
 from upwell._worker.checkpoint.image.pace import first_image_after_s
 
 _LEAST_CALM_S, _MAX_CALM_S = 0.25, 60.0
-"""Cuts end once they have had no cause for so long. That doubles each time, since to begin again takes an image."""
+"""Output snapshots end once they have had no cause for so long. That doubles each time, since to begin again takes an
+image."""
 _EASING = 4
 """It is divided by this if the actor has then done without them for so many times as long."""
 _LEAST_SLOW_REPLAY_S, _MISSED_IMAGES = 5.0, 3
@@ -22,9 +24,9 @@ class Calm:
         self._needed_s = _LEAST_CALM_S
         self._since_s, self._imaged_at_cpu_s = _clocks()
 
-    def note_cause(self, *, has_cuts: bool) -> None:
+    def note_cause(self, *, has_output_snapshots: bool) -> None:
         now_s, _ = _clocks()
-        if not has_cuts and now_s - self._since_s > _EASING * self._needed_s:
+        if not has_output_snapshots and now_s - self._since_s > _EASING * self._needed_s:
             self._needed_s = max(self._needed_s / _EASING, _LEAST_CALM_S)
         self.causes, self._since_s = self.causes + 1, now_s
 

@@ -7,7 +7,7 @@ import os
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _native
-from upwell._native import Cutter, Resumed, SnapshotDeclined, free_memory_bytes
+from upwell._native import OutputSnapshotter, Resumed, SnapshotDeclined, free_memory_bytes
 from upwell._worker.checkpoint.image import memory
 
 if TYPE_CHECKING:
@@ -37,25 +37,27 @@ class Deltas:
         self._has_begun = False
         self._refusals = self._chances_to_skip = 0
 
-    def begin(self, cutter: Cutter, base: Any) -> None:
+    def begin(self, output_snapshotter: OutputSnapshotter, base: Any) -> None:
         """Given all of the base, the next delta has only the bytes that differ from it."""
         self.forget()
-        cutter.begin([base])
+        output_snapshotter.begin([base])
         _native.release_memory()
         self._has_begun = True
 
     def began_near(self, base: Written) -> bool:
         return self._first_bytes < _NEAR_RATIO * base.size
 
-    def is_time_to_begin(self, cutter: Cutter, base: Written) -> bool:
-        is_long = cutter.chain_bytes > max(_RESTART_RATIO * self._first_bytes, _LEAST_RESTART_BYTES)
-        is_due = not self.kept or (self.began_near(base) and (is_long or self.have_outgrown(cutter, base)))
+    def is_time_to_begin(self, output_snapshotter: OutputSnapshotter, base: Written) -> bool:
+        is_long = output_snapshotter.chain_bytes > max(_RESTART_RATIO * self._first_bytes, _LEAST_RESTART_BYTES)
+        is_due = not self.kept or (self.began_near(base) and (is_long or self.have_outgrown(output_snapshotter, base)))
         return is_due and not self._chances_to_skip
 
     def forget(self) -> None:
         self.kept, self._has_begun = [], False
 
-    def take(self, cutter: Cutter, images: list[Written], tried: bytes, options: Any) -> Taken | Resumed | None:
+    def take(
+        self, output_snapshotter: OutputSnapshotter, images: list[Written], tried: bytes, options: Any
+    ) -> Taken | Resumed | None:
         """`images` are the base and its reference. None if it must be an image, so that it can be tried."""
         earlier, goes_on = self.kept, bool(self.kept or self._has_begun)
         self.forget()  # Unless this one is kept too, the next must begin at the base.
@@ -63,29 +65,29 @@ class Deltas:
             self._chances_to_skip -= 1
             return None
         with contextlib.suppress(SnapshotDeclined):
-            if not (goes_on and cutter.has_base):
+            if not (goes_on and output_snapshotter.has_base):
                 earlier = []
-                cutter.begin([image.index for image in images])
-            delta = cutter.cut(max_delta_bytes=memory.max_delta_bytes(), **options)
+                output_snapshotter.begin([image.index for image in images])
+            delta = output_snapshotter.take(max_delta_bytes=memory.max_delta_bytes(), **options)
             if isinstance(delta, Resumed):
                 return delta
-            if _native.have_same_needs(requirements := cutter.requirements or b"", tried):
+            if _native.have_same_needs(requirements := output_snapshotter.requirements or b"", tried):
                 self._refusals, self._first_bytes = 0, self._first_bytes if earlier else delta.size
-                return Taken(_in_file(cutter), delta.size, requirements, earlier)
-        cutter.end()
+                return Taken(_in_file(output_snapshotter), delta.size, requirements, earlier)
+        output_snapshotter.end()
         self._chances_to_skip, self._refusals = 2 ** min(self._refusals, _MAX_DOUBLINGS) - 1, self._refusals + 1
         return None
 
-    def have_outgrown(self, cutter: Cutter, base: Written) -> bool:
+    def have_outgrown(self, output_snapshotter: OutputSnapshotter, base: Written) -> bool:
         """A restore has all the deltas in memory beside the process."""
-        chain_bytes = cutter.chain_bytes if self.kept else 0
+        chain_bytes = output_snapshotter.chain_bytes if self.kept else 0
         is_large = chain_bytes > _LEAST_CHAIN_BYTES and chain_bytes > min(base.memory_bytes, free_memory_bytes()) // 2
         return is_large or len(self.kept) >= max(base.memory_bytes // _BYTES_PER_LINK, _LEAST_LINKS)
 
 
-def _in_file(cutter: Cutter) -> int:
+def _in_file(output_snapshotter: OutputSnapshotter) -> int:
     """A copy in the heap would be part of the next delta."""
-    with contextlib.ExitStack() as stack, memoryview(cutter) as delta:
+    with contextlib.ExitStack() as stack, memoryview(output_snapshotter) as delta:
         stack.callback(os.close, file := _native.memory_file("snapshot"))
         memory.write_all(file, delta)
         stack.pop_all()

@@ -1,4 +1,4 @@
-"""What an image or a cut must say of the process, and leave out of it."""
+"""What an image or an output snapshot must say of the process, and leave out of it."""
 
 from __future__ import annotations
 

@@ -1,9 +1,9 @@
-"""The files that a cut holds *in place*: those that are locked, or open for both reading and writing.
+"""The files that an output snapshot holds *in place*: those that are locked, or open for both reading and writing.
 
-Nothing is copied or undone. Each change to one is logged or has a cut ahead of it (`files/covered.rs`),
-so the last cut agrees with the file. But locks die with their holder, and a library's memory describes the file that it
-had locked. So a cut is of no use once another process has written there, unless the library is SQLite, whose
-connections can be renewed.
+Nothing is copied or undone. Each change to one is logged or has a snapshot ahead of it (`files/covered.rs`),
+so the last snapshot agrees with the file. But locks die with their holder, and a library's memory describes the file
+that it had locked. So a snapshot is of no use once another process has written there, unless the library is SQLite,
+whose connections can be renewed.
 """
 
 from __future__ import annotations
@@ -67,7 +67,8 @@ class Expected(NamedTuple):
     their_disks: dict[str, disks.Disk] | None = None
 
     def check(self, rebuilt: Collection[str], moved: dict[str, str], exempt: Collection[str]) -> None:
-        """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
+        """Raises unless the output snapshot can go on with them. Those that were `rebuilt` came from the snapshot
+        itself."""
         for path in self.identities:
             if path not in exempt and (fault := self._fault_of(path, rebuilt, moved.get(path, path))):
                 raise OSError(fault)
@@ -166,13 +167,13 @@ def _take_mutexes(descriptor: int, span: tuple[int, int]) -> bool:
 
 
 class HeldFiles:
-    """As they are for one cut. Call `end` once that has been taken, or could not be."""
+    """As they are for one output snapshot. Call `end` once that has been taken, or could not be."""
 
     def __init__(self, is_awaited: Callable[[], bool]) -> None:
         connections = open_databases.hold(is_awaited)
-        token, self._released = CoveredChanges.begin_cut()
-        # Without the net, nothing would go ahead of the next change.
-        self._files = list(_open_files()) if Nondeterminism.has_net() else []
+        token, self._released = CoveredChanges.begin_output_snapshot()
+        # Without interception, nothing would go ahead of the next change.
+        self._files = list(_open_files()) if Nondeterminism.has_interception() else []
         self._doomed = _doomed_among(self._files)
         self._files = [it for it in self._files if it not in self._doomed]
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
@@ -180,7 +181,7 @@ class HeldFiles:
         if self.written:
             made.note_open(self.written)
         CoveredChanges.watch_for_reads([it.inode for it in self.written.values() if it])
-        self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
+        self.mapped = set(open_files.writable_maps() if Nondeterminism.has_interception() and maps.has_any() else ())
         maps.of_children = ChildMaps.paths(has_retries=bool(process.actor) or not repeats.has_no_retries())
         self.mapped |= set(maps.of_children)
         self.mapped -= {it.path for it in self._doomed}
@@ -229,7 +230,8 @@ class HeldFiles:
         return {it.path for it in written if it.path.startswith(stems)} - tables
 
     def prefers_replay(self) -> bool:
-        """What native code stores to its own map after the cut would be stored again, where a replay has a copy."""
+        """What native code stores to its own map after the output snapshot would be stored again, where a replay has a
+        copy."""
         if not self._stored or all(handles.find(it.descriptor) for it in self._files if it.path in self._stored):
             return False
         return not self._stored <= maps.paths
@@ -286,7 +288,7 @@ class HeldFiles:
             self.expected.check(owned.rebuilt | owned.displaced.keys(), moved, blanked)
 
     def _renew_databases(self) -> set[str]:
-        """Returns their files, which the cut no longer holds."""
+        """Returns their files, which the output snapshot no longer holds."""
         blanks = {it.number for it in open_descriptors() if it.path.startswith(f"/memfd:{_BLANK}")}
         files = [it for it in self._files if it.descriptor in blanks]
         blanked = {it.path for it in files}
@@ -300,5 +302,5 @@ class HeldFiles:
 
     @staticmethod
     def end() -> None:
-        CoveredChanges.end_cut()
+        CoveredChanges.end_output_snapshot()
         open_databases.release()

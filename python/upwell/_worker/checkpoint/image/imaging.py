@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 from upwell import _native
 from upwell._core import recording
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._native import (
     Borrowing,
     Capturer,
@@ -32,7 +32,6 @@ from upwell._native import (
 )
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import memory, restoring, scratch, signals, substitutes
-from upwell._worker.checkpoint.image.cuts import Cuts
 from upwell._worker.checkpoint.image.headers import (
     exclusions,
     header_of,
@@ -44,6 +43,7 @@ from upwell._worker.checkpoint.image.limits import Limits
 from upwell._worker.checkpoint.image.locked_files import LockedFiles
 from upwell._worker.checkpoint.image.machines import Needs
 from upwell._worker.checkpoint.image.open_files import OpenFiles
+from upwell._worker.checkpoint.image.output_snapshots import OutputSnapshots
 from upwell._worker.checkpoint.image.own_process import OwnProcess
 from upwell._worker.checkpoint.image.pace import VARIABLE, Pace, chosen_interval_s, sleep_while
 from upwell._worker.checkpoint.image.shared_files import SharedFiles
@@ -89,7 +89,7 @@ _TURNED_OFF = "snapshots are turned off"
 
 class Snapshotter:
     def __init__(self, session: Session) -> None:
-        self._has_borrowed_cutter = False
+        self._has_borrowed_output_snapshotter = False
         self.is_in_use = False
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
@@ -105,7 +105,7 @@ class Snapshotter:
         self._update: tuple[bytes, float] | None = None
         """The last task whose native code has updated a file, and when it may next be saved for that."""
         self._made = 0
-        """How many IDs the process had made when its history was last cut."""
+        """How many IDs the process had made when its history was last shortened."""
         note_streams()
         self.open_files = OpenFiles()
         self.locked_files = LockedFiles()
@@ -113,8 +113,8 @@ class Snapshotter:
         self._large_inputs = substitutes.LargeInputs()
         at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs
         process.snapshot_hooks += *at_rest, Limits(), OwnProcess()
-        self.cuts = Cuts(session, self.obstacle, at_rest)
-        self.gatherer = Gatherer(self.cuts, self.capturer)
+        self.output_snapshots = OutputSnapshots(session, self.obstacle, at_rest)
+        self.gatherer = Gatherer(self.output_snapshots, self.capturer)
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
@@ -125,12 +125,12 @@ class Snapshotter:
             Nondeterminism.ahead_of_outputs(self._take_for_nondeterminism)
             Nondeterminism.after_threads(self._consider_threads)
             Nondeterminism.after_updates(self._consider_update)
-            CoveredChanges.begin_cuts_by(self.cuts.begin_for_changes)
+            CoveredChanges.begin_output_snapshots_by(self.output_snapshots.begin_for_changes)
 
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
         actor = process.actor
-        has_only_pickles = actor and actor.settings.checkpoint == "pickle" and not actor.has_turned_to_cuts
+        has_only_pickles = actor and actor.settings.checkpoint == "pickle" and not actor.has_turned_to_output_snapshots
         if chosen_interval_s() == math.inf or has_only_pickles:
             return _TURNED_OFF
         if process.gpu_ids:
@@ -152,11 +152,12 @@ class Snapshotter:
             self.is_in_use = self._has_no_pickle = False
             self._nondeterminism_waits_until_s = 0.0
             Nondeterminism.forget_images()
-            if self._has_borrowed_cutter or process.actor:  # Otherwise the next task's cuts go on from this one's.
-                self._has_borrowed_cutter = False
-                with self.cuts.spare_cutter() as cutter:
-                    if cutter:
-                        cutter.end()
+            # Otherwise the next task's output snapshots go on from this one's.
+            if self._has_borrowed_output_snapshotter or process.actor:
+                self._has_borrowed_output_snapshotter = False
+                with self.output_snapshots.spare_cutter() as output_snapshotter:
+                    if output_snapshotter:
+                        output_snapshotter.end()
         self._pace.restart()
 
     def is_time_to_try_pickle(self) -> bool:
@@ -182,35 +183,41 @@ class Snapshotter:
         # A replay from before it locked or closed a file would meet its own writes, or undo those of others.
         has_other_files = not self._pace.failures and self.locked_files.has_others(is_thorough=True)
         is_last_chance = (order.is_leaving or has_other_files) and not self._is_busy()
-        is_due = is_last_chance or self._would_end_cuts()
+        is_due = is_last_chance or self._would_end_output_snapshots()
         if is_due or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
-            return (self._prepare_delta() or is_due) and self._has_lull() and self._take(None)
+            return (self._prepare_delta() or is_due) and self._quiesce() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
         is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
 
     def _prepare_delta(self, *, is_awaited: bool = False) -> bool:
         """For an actor that runs alone. False if the snapshot is better put off, and is not awaited."""
-        if not (actor := process.actor) or actor.background or process.is_script or self.cuts.ident or has_children():
+        if (
+            not (actor := process.actor)
+            or actor.background
+            or process.is_script
+            or self.output_snapshots.ident
+            or has_children()
+        ):
             return True
         with native_reads.unseen(), contextlib.suppress(RayError, _native.SnapshotDeclined):
             if self._writing.awaits_sibling(attached().program.job, actor.cls.__name__, is_awaited=is_awaited):
                 return False
-            with self.cuts.spare_cutter() as cutter:
-                if cutter:
-                    self._has_borrowed_cutter = True
-                    self._writing.begin_chain(cutter)
-            _await_threads(self.cuts.ident)  # The one that asked for the base may have yet to end.
+            with self.output_snapshots.spare_cutter() as output_snapshotter:
+                if output_snapshotter:
+                    self._has_borrowed_output_snapshotter = True
+                    self._writing.begin_chain(output_snapshotter)
+            _await_threads(self.output_snapshots.ident)  # The one that asked for the base may have yet to end.
         return True
 
-    def _would_end_cuts(self) -> bool:
-        return self.cuts.may_end() and not self._pace.failures and not self._is_busy()
+    def _would_end_output_snapshots(self) -> bool:
+        return self.output_snapshots.may_end() and not self._pace.failures and not self._is_busy()
 
     def _take_for_other_machines(self) -> bool:
         """The machines that agreed to its last image may all have been replaced. True in a restored process."""
         self._await_writer()
         self._writing.machines.forget_answers()
-        if self._has_lull() and self._take(None):
+        if self._quiesce() and self._take(None):
             return True
         self._await_writer()
         if process.actor and not process.actor.uses_pickles() and (objection := self._writing.machines.last_objection):
@@ -218,12 +225,12 @@ class Snapshotter:
             process.actor.warn("drain", news)
         return False
 
-    def _has_lull(self) -> bool:
+    def _quiesce(self) -> bool:
         """If so, no turn begins until the order is over."""
         actor = process.actor
         if actor is None or actor.background is None:
             return True
-        if (not actor.overlap or actor.overlap.await_lull()) and actor.background.park():
+        if (not actor.overlap or actor.overlap.quiesce()) and actor.background.park():
             return True
         actor.background.excuses(NotAtRestError("its threads or calls are always busy"))
         return False
@@ -232,15 +239,15 @@ class Snapshotter:
         """Takes a savepoint after a call's last line. Returns whether that has been kept."""
         if Recorder.is_replaying():  # It has left out some of its history, which no savepoint cuts.
             if process.actor and process.actor.is_replying:
-                self.cuts.begin(is_needed=True, is_precaution=is_precaution)
+                self.output_snapshots.begin(is_needed=True, is_precaution=is_precaution)
             return False
-        if self._pace.failures >= _TRIES and (is_precaution or self.cuts.cover_outputs()):
+        if self._pace.failures >= _TRIES and (is_precaution or self.output_snapshots.cover_outputs()):
             return False
         with unrecorded(), signals.deferred():
             began_s = time.monotonic()
             self._await_writer()
             if process.actor and process.actor.is_replying:
-                _await_threads(self.cuts.ident)
+                _await_threads(self.output_snapshots.ident)
             self.is_in_use = self._has_no_pickle = True
             if not self.obstacle():
                 self._prepare_delta(is_awaited=True)
@@ -250,11 +257,11 @@ class Snapshotter:
                     return True
                 self._await_writer()
                 if self._pace.failures <= failures:
-                    self.cuts.count_overhead(began_s)
+                    self.output_snapshots.count_overhead(began_s)
                     return True
                 if process.actor is None or process.actor.uses_pickles():
                     break
-        self.cuts.begin(is_needed=True, is_precaution=is_precaution)
+        self.output_snapshots.begin(is_needed=True, is_precaution=is_precaution)
         return False
 
     def _take_if_small(self, max_bytes: int) -> bool:
@@ -323,58 +330,59 @@ class Snapshotter:
             moments.at_next(frame, take)
 
     def _consider_threads(self, is_reply: bool, has_raced: bool, is_native: bool) -> bool:
-        """A constructor's native ones only set things up, as MuJoCo's do its model. A task's result needs no cut."""
+        """A constructor's native ones only set things up, as MuJoCo's do its model. A task's result needs no output
+        snapshot."""
         is_constructing = thread.run is not None and thread.run.kind == "constructor" and not has_raced
         if is_constructing or (self._is_capturing and not has_raced) or (is_reply and process.actor is None):
             return False
         is_tasks_race = process.actor is None and not is_native
-        self.cuts.begin(lasts=not is_tasks_race, is_race=is_tasks_race and not TaskTurns.are_on())
-        if self.cuts.have_begun():
-            self.cuts.overhead.cause = "it has threads whose order is not recorded, or a mapped file"
+        self.output_snapshots.begin(lasts=not is_tasks_race, is_race=is_tasks_race and not TaskTurns.are_on())
+        if self.output_snapshots.have_begun():
+            self.output_snapshots.overhead.cause = "it has threads whose order is not recorded, or a mapped file"
             native_races.note_threads()
             if is_tasks_race:
                 self.gatherer.note_call()
         return True
 
     def _take_for_nondeterminism(self) -> None:
-        """Ahead of a call or an item. That gets a savepoint, or else it and all later ones get cuts."""
-        run, actor, task = thread.run, process.actor, self.cuts.task
+        """Ahead of a call or an item. That gets a savepoint, or else it and all later ones get output snapshots."""
+        run, actor, task = thread.run, process.actor, self.output_snapshots.task
         is_main = threading.get_ident() == threading.main_thread().ident
         if self._is_capturing and is_main:
             return None
         if task and (recording.step_with_unrecorded == task.id or self.obstacle() == _TURNED_OFF):
             if task.replaying and Recorder.is_replaying() and (self.obstacle() or Nondeterminism.must_read_afresh()):
                 self._task_context.report_read_afresh()
-            return self.cuts.begin()
+            return self.output_snapshots.begin()
         if actor and Nondeterminism.has_drawn() and not Recorder.is_replaying():
-            actor.allow_cuts_for_call()
+            actor.allow_output_snapshots_for_call()
         if (actor and actor.background) or self.gatherer.is_interested:
-            self.cuts.begin(is_needed=True, lasts=False)
-            if self.cuts.have_begun() and not (actor and actor.uses_pickles()):
-                Nondeterminism.take()  # This output's cut has it. It would otherwise be a cause again at the next.
+            self.output_snapshots.begin(is_needed=True, lasts=False)
+            if self.output_snapshots.have_begun() and not (actor and actor.uses_pickles()):
+                Nondeterminism.take()  # This output's snapshot has it. It would otherwise be a cause again at the next.
             return None
         if not is_main:
             is_busy = self._is_capturing or self.capturer.is_under_way()
-            return None if is_busy else self.cuts.begin(is_needed=True, lasts=task is None)
+            return None if is_busy else self.output_snapshots.begin(is_needed=True, lasts=task is None)
         if run is None or run.deterministic or run.finished or (actor and not hasattr(actor, "settings")):
             return None
         if self.obstacle() or Recorder.is_replaying():
             return None
-        if self.cuts.cover_outputs():
+        if self.output_snapshots.cover_outputs():
             if process.is_script:  # Its next savepoint ends them, unless more has been noted by then.
-                self.cuts.await_calm()
+                self.output_snapshots.await_calm()
                 Nondeterminism.take()
-            return self.cuts.begin(is_needed=True, lasts=not is_task_or_script())
+            return self.output_snapshots.begin(is_needed=True, lasts=not is_task_or_script())
         if time.monotonic() < self._nondeterminism_waits_until_s or (actor and not actor.has_images_with_replies()):
-            return self.cuts.begin()
+            return self.output_snapshots.begin()
         if is_task_or_script() and Nondeterminism.must_read_afresh():
-            return self.cuts.begin()
+            return self.output_snapshots.begin()
         if (has_drawn := Nondeterminism.has_drawn()) and Recorder.has_changes_ahead():
-            return self.cuts.begin()  # A savepoint would hide that those may rest on another draw.
+            return self.output_snapshots.begin()  # A savepoint would hide that those may rest on another draw.
         self._is_for_nondeterminism, began_s = True, time.monotonic()
         try:
             if scratch.is_in_use(run) or not self._take_clear_of_nondeterminism(run):
-                self.cuts.begin(lasts=not process.is_script)
+                self.output_snapshots.begin(lasts=not process.is_script)
                 Nondeterminism.note()
                 if has_drawn:
                     Nondeterminism.take_for_draw()
@@ -429,9 +437,14 @@ class Snapshotter:
         """For something that has been done, and that no replay must do again."""
         run, is_main = thread.run, threading.current_thread() is threading.main_thread()
         Nondeterminism.note()
-        if run and is_main and not self.cuts.cover_outputs() and not (self.cuts.task and threading.active_count() > 1):
+        if (
+            run
+            and is_main
+            and not self.output_snapshots.cover_outputs()
+            and not (self.output_snapshots.task and threading.active_count() > 1)
+        ):
             return moments.at_next(frame, lambda: self._take_after_update(run))
-        self.cuts.take_now()
+        self.output_snapshots.take_now()
 
     def _take_after_update(self, run: Run) -> None:
         if thread.run is run:
@@ -455,7 +468,8 @@ class Snapshotter:
         sleep_while(self._is_busy)
 
     def _consider_step(self) -> None:
-        """Is called between two of the main thread's bytecodes, now and then, while any undeclared step is long."""
+        """Is called between two of the main thread's bytecodes, now and then, while any nondeterministic step is
+        long."""
         run, actor = thread.run, process.actor
         if run is None or run.deterministic or run.finished:
             return
@@ -471,7 +485,9 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
-            is_due = is_due or ((not actor or bool(process.is_script and actor.background)) and self._would_end_cuts())
+            is_due = is_due or (
+                (not actor or bool(process.is_script and actor.background)) and self._would_end_output_snapshots()
+            )
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
         if TaskTurns.are_on():
@@ -482,7 +498,7 @@ class Snapshotter:
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
 
     def _consider_turns(self, run: Run, frame: FrameType | None, *, is_due: bool) -> None:
-        """For a task whose threads take turns. Those are of no use unless savepoints can end its cuts."""
+        """For a task whose threads take turns. Those are of no use unless savepoints can end its output snapshots."""
 
         def take() -> None:
             if thread.run is run and TaskTurns.are_on():
@@ -491,11 +507,11 @@ class Snapshotter:
                         return self._interrupt(run)
                 self._pace.note_failure()
 
-        if self.cuts.have_begun() and (self.cuts.are_for_life() or self._pace.failures):
+        if self.output_snapshots.have_begun() and (self.output_snapshots.are_for_life() or self._pace.failures):
             self._pace.failures = 0
             return TaskTurns.end()
         if not Recorder.is_replaying():
-            self.cuts.look_at_replay()
+            self.output_snapshots.look_at_replay()
             if is_due:
                 moments.at_next(locks.past_wrappers(frame) if TaskTurns.is_waiting() else frame, take)
         return None
@@ -526,17 +542,17 @@ class Snapshotter:
         """True in a restored process."""
         if process.script and process.script.live_runs:
             return False
-        if process.actor and self.cuts.ident:
+        if process.actor and self.output_snapshots.ident:
             self.locked_files.prepare_claims()
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
-        with pinned(), Borrowing():  # Cuts wait for it.
-            return self._take_between_cuts(run, cursor, is_rehearsal)
+        with pinned(), Borrowing():  # Output snapshots wait for it.
+            return self._take_between_output_snapshots(run, cursor, is_rehearsal)
 
-    def _take_between_cuts(self, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
+    def _take_between_output_snapshots(self, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         subject, self._is_capturing = _subject(run), True
-        self.cuts.pause()
+        self.output_snapshots.pause()
         self._is_writing, was_collecting = False, gc.isenabled()
         gc.disable()  # Or garbage might close a file that a hook has just listed.
         try:
@@ -551,7 +567,7 @@ class Snapshotter:
                 gc.enable()
             self._is_capturing = False
             if not self._is_writing:
-                self.cuts.carry_on()
+                self.output_snapshots.carry_on()
 
     def _capture(self, subject: str, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         if obstacle := self.obstacle():
@@ -562,7 +578,7 @@ class Snapshotter:
             if run is not None and not actor.background.park_others():
                 raise InterruptedError("another of its threads was at work")
             actor.start_afresh()
-        causes = self.cuts.prepare_end()
+        causes = self.output_snapshots.prepare_end()
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
         Nondeterminism.note_image()
         timers, pid = signals.save_timers(), os.getpid()
@@ -591,8 +607,8 @@ class Snapshotter:
             restoring.come_back(self._session, self.capturer, outcome, clocks, step, self._writing)
             held.close()
             self._scratch.put_back()
-            self.cuts.note_image(causes)
-            self.cuts.begin_again()
+            self.output_snapshots.note_image(causes)
+            self.output_snapshots.begin_again()
             signals.restore_timers(timers)
             _native.Leftovers.release_restored()
             child_maps.go_on()
@@ -605,8 +621,10 @@ class Snapshotter:
             if self._shares_files_with_writer() and isinstance(outcome[0], Forked):
                 _await_image(outcome[0].writer)
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
-            ends_actors_cuts = causes is not None and run is None
-            is_unrepeatable = bool(actor and (actor.is_replying or ends_actors_cuts) and not self.open_files.maps)
+            ends_actors_output_snapshots = causes is not None and run is None
+            is_unrepeatable = bool(
+                actor and (actor.is_replying or ends_actors_output_snapshots) and not self.open_files.maps
+            )
             resources = process.actor.resources if process.actor else run.resources if run else {}
             paths = made.by_this_work_item() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(own)) if files and (own := OwnFiles.carried()) else []
@@ -616,7 +634,9 @@ class Snapshotter:
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths, self.open_files.maps)
             needed = self._scratch.needed if self._is_for_nondeterminism else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
-            is_awaited = self._is_for_nondeterminism or bool(self.cuts.ident or (actor and actor.is_replying))
+            is_awaited = self._is_for_nondeterminism or bool(
+                self.output_snapshots.ident or (actor and actor.is_replying)
+            )
             capture_s = time.thread_time() - clocks[1][1] / 1e9
             work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited, capture_s, causes
             # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
@@ -643,7 +663,7 @@ class Snapshotter:
         parked = (
             [turns.monitor, *(it.ident for it in turns.logical_threads.values())] if turns else self.gatherer.parked
         )
-        return moments.busy_thread([*parked, self.cuts.ident], tops)
+        return moments.busy_thread([*parked, self.output_snapshots.ident], tops)
 
     def _check_threads(self) -> None:
         if name := self._busy_thread():
@@ -671,10 +691,15 @@ class Snapshotter:
                 "frames": tops,
                 **exclusions([*left, *holdings.descriptors]),
             }
-            with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:
-                self._has_borrowed_cutter |= cutter is not None
+            with (
+                contextlib.nullcontext() if is_rehearsal else self.output_snapshots.spare_cutter() as output_snapshotter
+            ):
+                self._has_borrowed_output_snapshotter |= output_snapshotter is not None
                 outcome = self._writing.capture(
-                    cutter, options, may_await_reference=not self._shares_files_with_writer(), is_on_disk=is_on_disk
+                    output_snapshotter,
+                    options,
+                    may_await_reference=not self._shares_files_with_writer(),
+                    is_on_disk=is_on_disk,
                 )
         finally:
             tops.pop(threading.get_ident(), None)  # It would hold this frame in a cycle.
@@ -692,7 +717,7 @@ class Snapshotter:
             stack.pop_all()
         return outcome, holdings
 
-    @excused
+    @exempted
     def _write(
         self,
         writing: Writing,
@@ -709,21 +734,21 @@ class Snapshotter:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._task_context.act_for(NO_STEP)  # So its requests enter no history.
         Nondeterminism.note_writer_of_image()
-        Nondeterminism.set_ignored(True)  # Nor do they wait for appends, whose cut waits for this image.
+        Nondeterminism.set_ignored(True)  # Nor do they wait for appends, whose output snapshot waits for this image.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
             self._pace.note_cost(capture_s + cost_s + time.thread_time(), is_whole=is_whole)
-            self.cuts.note_image(causes)
+            self.output_snapshots.note_image(causes)
         except SessionLost:
             pass
         except Exception as reason:
             self._decline(header.subject, run, reason)
         finally:
             del holdings, captured
-            if self.cuts.have_begun():
+            if self.output_snapshots.have_begun():
                 self._pace.note_release()
-            self.cuts.carry_on()
+            self.output_snapshots.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:
         with unrecorded():
@@ -733,7 +758,7 @@ class Snapshotter:
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
         if actor and not actor.uses_pickles() and (actor.is_replying or (run is None and self._pace.failures < _TRIES)):
-            return  # A reply is given a cut instead.
+            return  # A reply is given an output snapshot instead.
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
             return
         is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S

@@ -295,7 +295,7 @@ class LockedFiles:
         return [it.path for it in reopened if not it.is_carried or (it.is_updated and not it.status.st_size)]
 
     def prepare_claims(self) -> None:
-        """While cuts can still be taken. A claim ends the log of native changes, which then need one."""
+        """While output snapshots can still be taken. A claim ends the log of native changes, which then need one."""
         is_due = False
         with unrecorded(), native_reads.unseen(), contextlib.suppress(OSError):
             is_due = any(it.is_written and it.locks for it in _holdable_now())

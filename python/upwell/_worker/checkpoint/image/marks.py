@@ -104,8 +104,8 @@ def _interval_s(cost_s: float) -> float:
 def _frames_from(top: FrameType, run: Run, instance: Any) -> list[Frame]:
     """The outermost is first."""
     method = getattr(type(instance), thread.label, None)
-    if run.kind != "call" or run.manner is not None or run.deterministic or type(method) is not FunctionType:
-        raise NotAtRestError("only a plain method, which is not declared, retried or a generator, can be resumed")
+    if run.kind != "call" or run.call_options is not None or run.deterministic or type(method) is not FunctionType:
+        raise NotAtRestError("only a plain method, which is not deterministic, retried or a generator, can be resumed")
     stack = [top]
     while (caller := stack[-1].f_back) and not caller.f_globals.get("__name__", "").startswith("upwell._worker."):
         stack.append(caller)

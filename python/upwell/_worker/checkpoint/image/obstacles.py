@@ -1,4 +1,5 @@
-"""Gets a cut past what an image would be declined for. Such a cut is kept in reserve, since a replay may do better."""
+"""Gets an output snapshot past what an image would be declined for. Such a snapshot is kept in reserve, since a replay
+may do better."""
 
 from __future__ import annotations
 
@@ -18,7 +19,7 @@ class Obstacles:
         self.are_lasting = False
         """They have not gone in a moment, so what cannot be carried is left out."""
         self.left_out: list[str] = []
-        """Why, for each thing that the last cut lacks."""
+        """Why, for each thing that the last output snapshot lacks."""
         self._late: list[SnapshotDeclined] = []
         """What the writers of the images since the last one have found, when it was too late to change the options."""
 

@@ -102,7 +102,7 @@ class ChainBases:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._held: ObjectRef[Any] | None = None
-        """The last reference. To let go of it is an output, which would take another cut."""
+        """The last reference. To let go of it is an output, which would take another output snapshot."""
         self.own: dict[tuple[str, bool], list[Stored]] = {}
         """This process's last base and its reference, by the job and by whether they are sealed."""
 
@@ -130,7 +130,7 @@ class ChainBases:
         return self._aside(put) if len(image) <= _MAX_BYTES else None
 
     def _aside(self, work: Callable[[], _T]) -> _T | None:
-        """On a thread whose requests pass the gate, which is closed until the cut has been sent."""
+        """On a thread whose requests pass the gate, which is closed until the output snapshot has been sent."""
         outcome: list[_T] = []
         (done := _thread.allocate_lock()).acquire()
 

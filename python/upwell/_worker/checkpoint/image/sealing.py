@@ -1,4 +1,5 @@
-"""The cuts of a task that may have read a secret are *sealed*: encrypted by a key that only the nodes' memory has."""
+"""The output snapshots of a task that may have read a secret are *sealed*: encrypted by a key that only the nodes'
+memory has."""
 
 from __future__ import annotations
 
@@ -15,7 +16,8 @@ LACK = "the key to its secrets"
 
 @contextlib.contextmanager
 def sealed(buffers: list[Any], *, is_secret: bool) -> Iterator[list[Any]]:
-    """A link has one at most. Its copy is not on the heap, where the next cut would find that among its changes."""
+    """A link has one at most. Its copy is not on the heap, where the next output snapshot would find that among its
+    changes."""
     if not (buffers and is_secret):
         yield buffers
         return

@@ -1,4 +1,4 @@
-"""Has each answer of a server in Python wait for a cut, on a node with no net. Elsewhere see
+"""Has each answer of a server in Python wait for an output snapshot, on a node with no interception. Elsewhere see
 `nondeterminism/servers.rs`.
 
 Its listeners are then bound again, and its clients find their connections reset.
@@ -23,7 +23,7 @@ _GIVERS = "detach", "dup"
 
 class Servers:
     def __init__(self, cover: Callable[[bool], None]) -> None:
-        """`cover` has a cut taken, and is told whether to wait for that."""
+        """`cover` has an output snapshot taken, and is told whether to wait for that."""
         self._cover = cover
         self._inodes: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
         """Of the connections that Python has accepted, and of their listeners."""
@@ -37,8 +37,8 @@ class Servers:
 
     def _watch(self, module: Any) -> None:
         plain, real_accept = module.socket, module.socket.accept
-        methods = {name: self._after_cut(plain, name) for name in (*_SENDERS, *_GIVERS)}
-        methods |= {name: self._before_cut(plain, name) for name in _RECEIVERS}
+        methods = {name: self._after_output_snapshot(plain, name) for name in (*_SENDERS, *_GIVERS)}
+        methods |= {name: self._before_output_snapshot(plain, name) for name in _RECEIVERS}
         accepted = type(plain.__name__, (plain,), {"__slots__": (), "__module__": plain.__module__, **methods})
 
         @functools.wraps(real_accept)
@@ -52,17 +52,17 @@ class Servers:
 
         plain.accept = accept
 
-    def _after_cut(self, plain: type, name: str) -> Callable[..., Any]:
+    def _after_output_snapshot(self, plain: type, name: str) -> Callable[..., Any]:
         def method(connection: Any, *args: Any, **keywords: Any) -> Any:
             if not self._is_fork and not self._has_given_any_away:
-                # If so the cut is declined, and then no earlier one is used.
+                # If so the output snapshot is declined, and then no earlier one is used.
                 self._has_given_any_away |= name in _GIVERS
                 self._cover(True)
             return getattr(plain, name)(connection, *args, **keywords)
 
         return functools.wraps(getattr(plain, name))(method)
 
-    def _before_cut(self, plain: type, name: str) -> Callable[..., Any]:
+    def _before_output_snapshot(self, plain: type, name: str) -> Callable[..., Any]:
         """What it is sent may have no answer."""
 
         def method(connection: Any, *args: Any, **keywords: Any) -> Any:

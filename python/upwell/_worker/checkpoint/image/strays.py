@@ -1,4 +1,5 @@
-"""A fork closes what a cut was looking at just then. Or else it would keep that, and no cut could hold it."""
+"""A fork closes what an output snapshot was looking at just then. Or else it would keep that, and no snapshot could
+hold it."""
 
 from __future__ import annotations
 
@@ -13,20 +14,20 @@ from upwell._native import open_descriptors
 _TIMEOUT_S = 10.0
 
 
-def close_in_forks(cutting: _thread.LockType, has_cuts: Callable[[], object]) -> None:
-    """The fork may itself wait for a cut, so it cannot keep them off by holding their lock throughout."""
+def close_in_forks(taking: _thread.LockType, has_output_snapshots: Callable[[], object]) -> None:
+    """The fork may itself wait for an output snapshot, so it cannot keep them off by holding their lock throughout."""
     programs: dict[int, set[tuple[int, str]]] = {}
 
     def before() -> None:
-        if has_cuts() and cutting.acquire(timeout=_TIMEOUT_S):
+        if has_output_snapshots() and taking.acquire(timeout=_TIMEOUT_S):
             try:
                 programs[_thread.get_ident()] = _looked_at()
             finally:
-                cutting.release()
+                taking.release()
 
     def after_in_child() -> None:
-        nonlocal has_cuts
-        has_cuts = bool
+        nonlocal has_output_snapshots
+        has_output_snapshots = bool
         if (known := forget()) is not None:
             with unrecorded():
                 for number, _ in _looked_at() - known:

@@ -1,6 +1,6 @@
 """What a restore uses for a large file that has lost its path since the image, often by the work item's own doing.
 
-A writable map's file is looked for nearby, as is any that a cut has open for writing.
+A writable map's file is looked for nearby, as is any that an output snapshot has open for writing.
 A work item goes on without an input until it reads what the log lacks.
 """
 
@@ -113,7 +113,7 @@ class _Input(NamedTuple):
     handle: handles.Handle
     path: str
     position: int
-    likeness: tuple[int, bytes]
+    fingerprint: tuple[int, bytes]
 
     def wait(self) -> None:
         """For a read that the log lacks."""
@@ -128,7 +128,7 @@ class _Input(NamedTuple):
 
     def _is_at(self, path: str) -> bool:
         with contextlib.suppress(OSError), io.FileIO(path) as file:
-            return handles.likeness(file.fileno()) == self.likeness
+            return handles.fingerprint(file.fileno()) == self.fingerprint
         return False
 
 
@@ -141,7 +141,7 @@ class LargeInputs:
 
     def before_snapshot(self) -> list[int]:
         inputs = list(_large_inputs())
-        has_no_spares = sum(it.likeness[0] for it in inputs) > _MAX_SPARED_BYTES
+        has_no_spares = sum(it.fingerprint[0] for it in inputs) > _MAX_SPARED_BYTES
         self._inputs = inputs if self.are_dispensable or has_no_spares else []
         self.paths = [it.path for it in self._inputs]
         return []
@@ -150,7 +150,7 @@ class LargeInputs:
         inputs, self._inputs = self._inputs, []
         for it in inputs if is_restored else ():
             if os.readlink(f"/proc/self/fd/{(descriptor := it.handle.descriptor)}").startswith(f"/memfd:{_MISSING}"):
-                with io.FileIO(handles.placeholder(it.likeness[0])) as placeholder:
+                with io.FileIO(handles.placeholder(it.fingerprint[0])) as placeholder:
                     placeholder.seek(it.position)
                     os.dup2(placeholder.fileno(), descriptor, inheritable=os.get_inheritable(descriptor))
                 it.handle.note_reopening(is_gone=True)
@@ -165,7 +165,7 @@ def _large_inputs() -> Iterator[_Input]:
             status = os.fstat(descriptor)
             is_large = status.st_nlink and status.st_size > MAX_CARRIED_BYTES
             if is_large and list(paths.values()).count(path) == 1 and os.fsencode(path) not in procfs.read("maps"):
-                yield _Input(handle, path, handle.tell(), handles.likeness(descriptor))
+                yield _Input(handle, path, handle.tell(), handles.fingerprint(descriptor))
 
 
 def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:

@@ -1,8 +1,9 @@
-"""Ends the cuts of a task that keeps making calls beside its threads, or with what an earlier task has left.
+"""Ends the output snapshots of a task that keeps making calls beside its threads, or with what an earlier task has
+left.
 
 Its threads begin to take recorded turns (`crates/recorder/src/task_turns`), and it takes a savepoint once all wait.
-A replay begins there, in the very same process, and follows the turns. From then on it is as an actor: it has cuts only
-from an escape until its next savepoint.
+A replay begins there, in the very same process, and follows the turns. From then on it is as an actor: it has snapshots
+only from an escape until its next savepoint.
 """
 
 from __future__ import annotations
@@ -28,14 +29,16 @@ from upwell._worker.replay import escapes, locks
 
 if TYPE_CHECKING:
     from upwell._native import Capturer
-    from upwell._worker.checkpoint.image.cuts import Cuts
+    from upwell._worker.checkpoint.image.output_snapshots import OutputSnapshots
 
 _LEAST_CALLS, _MAX_CALLS = 32, 4096
-"""So many calls have cuts first, which cost about what a savepoint does. That doubles each time the turns end."""
+"""So many calls have output snapshots first, which cost about what a savepoint does. That doubles each time the turns
+end."""
 _REST_TIMEOUT_S = 0.3
 """For the threads' turns, and for their `get`s, to end."""
 _BACKLOG_TIMEOUT_S = 3.0
-"""For a `get` alone, if the last try has failed. Cuts slow the node, so its backlog may last for as long as they do."""
+"""For a `get` alone, if the last try has failed. Output snapshots slow the node, so its backlog may last for as long as
+they do."""
 _READS = objects.get.__code__, objects.wait.__code__
 _TIMEOUTS = site_of("timeout of a thread that takes turns")
 
@@ -43,8 +46,8 @@ os.register_at_fork(after_in_child=TaskTurns.forget)
 
 
 class Gatherer:
-    def __init__(self, cuts: Cuts, capturer: Capturer) -> None:
-        self._cuts, self._capturer = cuts, capturer
+    def __init__(self, output_snapshots: OutputSnapshots, capturer: Capturer) -> None:
+        self._output_snapshots, self._capturer = output_snapshots, capturer
         self.calls = self._eras = 0
         self._needed_calls = self._gap = _LEAST_CALLS
         self._in_use = threading.Lock()
@@ -58,12 +61,12 @@ class Gatherer:
         return self.calls >= _LEAST_CALLS
 
     def note_call(self) -> None:
-        """It needs a cut, for the sake of the task's threads or of what it has inherited."""
+        """It needs an output snapshot, for the sake of the task's threads or of what it has inherited."""
         self.calls += 1
         if self.calls == _LEAST_CALLS:
-            self._cuts.await_escapes()
+            self._output_snapshots.await_escapes()
         is_due = self.calls >= self._needed_calls and locks.waits and Recorder.input_stream()
-        if not (is_due and self._cuts.is_calm() and self._cuts.cover_outputs()):
+        if not (is_due and self._output_snapshots.is_calm() and self._output_snapshots.cover_outputs()):
             return
         if not (_has_futures() or Recorder.is_replaying()) and self._in_use.acquire(blocking=False):
             self._eras += 1
@@ -102,7 +105,7 @@ class Gatherer:
             if is_frozen := TaskTurns.freeze():
                 with unrecorded():
                     sleep_while(lambda: not self._is_at_rest(), _REST_TIMEOUT_S)
-                    if self._gap > _LEAST_CALLS and self._cuts.have_begun():
+                    if self._gap > _LEAST_CALLS and self._output_snapshots.have_begun():
                         sleep_while(lambda: not self._is_at_rest() and self._has_only_readers(), _BACKLOG_TIMEOUT_S)
             yield is_frozen and self._is_at_rest()
         finally:
@@ -111,7 +114,7 @@ class Gatherer:
 
     def _has_only_readers(self) -> bool:
         others = current_frames()
-        for ident in threading.get_ident(), self._cuts.ident, *self.parked:
+        for ident in threading.get_ident(), self._output_snapshots.ident, *self.parked:
             others.pop(ident, None)
         return all(top.f_code in _READS for top in others.values())
 
@@ -121,10 +124,10 @@ class Gatherer:
         del tops[threading.get_ident()]
         if (waiting := TaskTurns.at_rest()) is None:
             return False
-        step = self._cuts.task and self._cuts.task.id
+        step = self._output_snapshots.task and self._output_snapshots.task.id
         own = {it.ident for it in threading.enumerate() if vars(it).get("upwell_step", b"") == step}
         self.parked = waiting + [ident for ident, top in tops.items() if ident in own and clocks.is_programs_sleep(top)]
-        return not _has_futures() and tops.keys() <= {*self.parked, self._cuts.ident}
+        return not _has_futures() and tops.keys() <= {*self.parked, self._output_snapshots.ident}
 
 
 def _has_futures() -> bool:

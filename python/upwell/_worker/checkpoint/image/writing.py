@@ -22,7 +22,7 @@ from upwell._worker.replay import made
 from upwell._worker.replay.contents import apart
 
 if TYPE_CHECKING:
-    from upwell._native import Capturer, Cutter, ImageWriter, ObjectRef, Resumed, Session
+    from upwell._native import Capturer, ImageWriter, ObjectRef, OutputSnapshotter, Resumed, Session
     from upwell._worker.checkpoint.image.held_files import Expected
     from upwell._worker.checkpoint.image.substitutes import Wanted
     from upwell._worker.checkpoint.own_files import Saved
@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 TAG = 73
 """Of the payload, which tells it from a pickled checkpoint."""
 CHAIN_TAG = 74
-"""The same for the base of a chain of cuts, and for each of its deltas."""
+"""The same for the base of a chain of output snapshots, and for each of its deltas."""
 COPY_COST_S_PER_BYTE = 2e-9
 NOT_KEPT = "the node has not kept the last ones, as happens when disks are nearly full"
 
@@ -72,7 +72,7 @@ class Header(NamedTuple):
     deltas: list[bytes] | None = None
     """Those that follow the base. An image of format 35 knows of none."""
     held: Expected | None = None
-    """Of the files that a cut holds in place."""
+    """Of the files that an output snapshot holds in place."""
     interpreter: interpreters.Wanted | None = None
 
 
@@ -134,30 +134,38 @@ class Writing:
                 self._trust_trial_of(self.base)
         return sibling.ref is None and time.monotonic() - since_s < _UNFORKED_TIMEOUT_S
 
-    def begin_chain(self, cutter: Cutter) -> None:
+    def begin_chain(self, output_snapshotter: OutputSnapshotter) -> None:
         """If the next delta is a chain's first. A long chain begins again at a base from which it has not strayed."""
         if not (base := self.base) or base.image.needs or base.image.memory_bytes > _MAX_SIBLING_BYTES:
             return
-        is_first = self._deltas.is_time_to_begin(cutter, base.image)
+        is_first = self._deltas.is_time_to_begin(output_snapshotter, base.image)
         if is_first and (image := apart(lambda: references.image_at(self._session, base.ref))) is not None:
-            self._deltas.begin(cutter, image)
+            self._deltas.begin(output_snapshotter, image)
 
     def capture(
-        self, cutter: Cutter | None, options: Any, *, may_await_reference: bool, is_on_disk: bool
+        self, output_snapshotter: OutputSnapshotter | None, options: Any, *, may_await_reference: bool, is_on_disk: bool
     ) -> Forked | Taken | Resumed:
         """Takes a delta if it can. `options` are those of `capture_image`."""
         has_forked = self._forks.call_for_base()
-        if cutter is None:  # Cuts have it, so it will not go on from these.
+        if output_snapshotter is None:  # Output snapshots have it, so it will not go on from these.
             self._deltas.forget()
-        if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
-            cutter.end()
+        if (
+            output_snapshotter
+            and self.base
+            and (has_forked or self._deltas.have_outgrown(output_snapshotter, self.base.image))
+        ):
+            output_snapshotter.end()
             self._give_up_base(self.base)
         earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
-        if cutter and earlier and (delta := self._deltas.take(cutter, earlier, self._tried, options)):
+        if (
+            output_snapshotter
+            and earlier
+            and (delta := self._deltas.take(output_snapshotter, earlier, self._tried, options))
+        ):
             if not isinstance(delta, Taken) or not self._is_base_foreign or self._deltas.began_near(earlier[0]):
                 return delta
             os.close(delta.file)
-            cutter.end()
+            output_snapshotter.end()
         if self._is_first:  # Its base is a sibling's, if it has any.
             self.base, self._is_base_foreign, earlier = None, False, []
         if is_on_disk:  # There would be no room to read another image, either to lean on or for its trial.

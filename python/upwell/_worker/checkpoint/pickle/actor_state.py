@@ -55,7 +55,7 @@ def explain(error: Exception, why_no_snapshot: str | None) -> str:
         cure += (
             f", or, if that keeps nothing that matters, the class attribute __upwell_stateless__ = [{error.library!r}]"
         )
-    if blames_native_code(error) and not Nondeterminism.has_net():
+    if blames_native_code(error) and not Nondeterminism.has_interception():
         caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
     if why_no_snapshot is None:
         instead = "so it is saved by snapshots of its process, which are larger and need a like machine to come back on"

@@ -17,7 +17,7 @@ from collections.abc import Iterable
 from types import BuiltinFunctionType, MethodType, MethodWrapperType
 from typing import Any, NamedTuple
 
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._native import Outline
 from upwell._worker.checkpoint.pickle import instances, origins, scopes
 
@@ -51,7 +51,7 @@ class _Found(NamedTuple):
 
 _GLANCE, _THOROUGH = _Limits(16, 64, 4 << 10, 128), _Limits(512, 4096, 1 << 20, 128 << 10)
 _WHOLE = _Limits(4096, 256 << 10, 16 << 20, 512 << 10)
-"""To compare more would take longer than a cut."""
+"""To compare more would take longer than an output snapshot."""
 _BYTES_IN_ITEM = 64
 
 
@@ -180,7 +180,7 @@ def _contents_of(value: Any, max_bytes: int) -> tuple[Any, int] | None:
     return None
 
 
-@excused
+@exempted
 @unrecorded()
 def _read(address: int, size_bytes: int) -> bytes:
     """Borrowed memory may have been unmapped."""

@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core.recording import Excuse, site_of, unrecorded
+from upwell._core.recording import Exemption, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.files import copies, exclusive_files, folders, handles, questions, rewrites
 from upwell._worker.patching import sites
@@ -209,11 +209,11 @@ def _make_by_parts(frame: FrameType, real: Any, args: tuple[Any, ...], keywords:
         keywords.setdefault("copy_function", shutil.copy2)  # Its default is the real one.
     while frame.f_back and sites.is_by(frame, Author.STANDARD_LIBRARY):
         frame = frame.f_back
-    excuse = Nondeterminism.set_excuse(Excuse.NONE)
+    exemption = Nondeterminism.set_exemption(Exemption.NONE)
     try:
         return sites.call_from(frame, real, *args, **keywords)
     finally:
-        Nondeterminism.set_excuse(excuse)
+        Nondeterminism.set_exemption(exemption)
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """TensorBoard's and tensorboardX's writers write in the thread that logs, as to any file of the user's.
 
-Their own threads would race with that, and so every output would need a cut. A remote file keeps its thread.
+Their own threads would race with that, and so every output would need an output snapshot. A remote file keeps its
+thread.
 """
 
 from __future__ import annotations

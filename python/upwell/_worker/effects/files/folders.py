@@ -8,7 +8,7 @@ import stat
 from os import fstat, readlink
 from typing import Any
 
-from upwell._core.recording import excused, unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._worker.effects.files import handles
 from upwell._worker.replay import outside
 
@@ -26,7 +26,7 @@ def placeholder(path: str) -> int:
     return descriptor
 
 
-@excused
+@exempted
 def name_of(descriptor: Any) -> str | None:
     """None unless it is a folder's."""
     with contextlib.suppress(OSError, OverflowError, TypeError):

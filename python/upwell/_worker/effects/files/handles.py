@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 
 from upwell._core import procfs
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
+from upwell._core.recording import exempted, recall, record, site_of, unrecorded, with_exempted_methods
 from upwell._native import (
     AppendRun,
     CoveredChanges,
@@ -86,7 +86,8 @@ handle's bytes before and after the last, and the file's size before that."""
 _MAX_UNSENT_BYTES = 32 << 10
 """Of the entries of such a run, which wait for a sync."""
 UPDATED = "user.upwell.updated"
-"""An attribute of a file that native code has read back and changed, with no cut: see `files/read_back.rs`."""
+"""An attribute of a file that native code has read back and changed, with no output snapshot: see
+`files/read_back.rs`."""
 _CLOSED = "user.upwell.closed"
 """An attribute of a file, with the token of a handle that has been closed since an image had it open."""
 _STAND_IN = "user.upwell.stand_in"
@@ -108,7 +109,7 @@ _inherited: set[Handle] = set()
 _lagging: set[Handle] = set()
 """Those whose numbers a replay has given out for a placeholder or a copy. Whoever has one need not ask again."""
 _vouched_for: set[Handle] = set()
-"""Those whose native reads the net leaves unnoted, since the running step has recorded what they hold."""
+"""Those whose native reads interception leaves unnoted, since the running step has recorded what they hold."""
 
 
 class _Sighting(NamedTuple):
@@ -160,7 +161,7 @@ def sync_appends(path: str) -> None:
             outside.save(is_done=False)
 
 
-@excused
+@exempted
 def open_real_files() -> None:
     """In the place of their placeholders, unless the log says that they were closed."""
     for handle in filter(None, map(find, list(by_descriptor))):
@@ -226,7 +227,7 @@ def note_relocation(source: str, target: str) -> None:
             handle._is_real = False
 
 
-@with_excused_methods
+@with_exempted_methods
 class Handle:
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
@@ -247,7 +248,7 @@ class Handle:
         self._written_at = time.monotonic()
         self._last: tuple[int, _Written] | None = None
         """The latest write, and the input stream that made it."""
-        self._cuts_tried = 0
+        self._output_snapshots_tried = 0
         self._receipt: bytes | None = None
         """The node's, for the latest append, unless that has been synced."""
         self._run: AppendRun | None = None
@@ -292,7 +293,7 @@ class Handle:
         self._ending: tuple[bool | None] | None = None
         """If the log says that it was closed, whether a map outlived it."""
         self._is_rewritten = False
-        """The net has been told that native code's writes to it may as well be made twice."""
+        """Interception has been told that native code's writes to it may as well be made twice."""
         self.is_in_image = False
         """As such. A replay from that would make those writes again."""
         self._is_outlived = False
@@ -474,7 +475,7 @@ class Handle:
             self._is_writable
             and self._flags & os.O_APPEND
             and size_bytes > _MAX_EXPOSED_LOG_BYTES
-            and Nondeterminism.has_net()
+            and Nondeterminism.has_interception()
         ):
             self._is_long_log = True
             record(site, size_bytes)
@@ -702,9 +703,10 @@ class Handle:
         return False
 
     def _has_already(self, position: int, data: Any) -> bool:
-        """If the file has other bytes there, a reader may have seen those. The cut in reserve has their draw.
+        """If the file has other bytes there, a reader may have seen those. The output snapshot in reserve has their
+        draw.
 
-        A write that was made needs no save, whose cut would replace that one."""
+        A write that was made needs no save, whose snapshot would replace that one."""
         if thread.run and thread.run.finished:
             return False
         there = b""
@@ -727,7 +729,7 @@ class Handle:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times. But a trace has no buffer,
         and its timings may have other lengths."""
         run = self._run if self._run and self._run.may_defer(len(data)) else None
-        if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_cuts()):
+        if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_output_snapshots()):
             markers.note_lasting(self._writes, is_logged=False)
             if self._defer(run, data, None):
                 return len(data)
@@ -868,9 +870,14 @@ class Handle:
         return count
 
     def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:
-        is_run = self._is_in_run() and not request.was_begun and self._cuts_tried == process.cuts_tried
+        is_run = (
+            self._is_in_run()
+            and not request.was_begun
+            and self._output_snapshots_tried == process.output_snapshots_tried
+        )
         if not (is_run and self._mark(data, has_news=has_news)):
-            self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
+            # A process that went on from one would look for no mark.
+            self._output_snapshots_tried = process.output_snapshots_tried
             return self._write_between_saves(request, data)
 
         def write_now() -> int:
@@ -1102,7 +1109,7 @@ class Handle:
             had_looked = self._has_looked
             self._look(_MAX_EXPOSED_BYTES)
             outside.touch(0 if had_looked and self._is_too_large else self._size_bytes)
-        self._tell_net(self.descriptor)
+        self._tell_interception(self.descriptor)
         if self._is_copy and self.path and self.first_birth_ns:
             mapped_copies.note(self.inode, self.path, self.first_birth_ns)
         if self._is_writable and (not self._is_over() or self.is_lost):
@@ -1116,8 +1123,8 @@ class Handle:
         if self._is_readable:
             self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
-            # The net goes ahead of what native code appends, and most who ask for such a number only lock or read.
-            if not self.is_trace and not (self._flags & os.O_APPEND and Nondeterminism.has_net()):
+            # Interception goes ahead of what native code appends, and most who ask for such a number only lock or read.
+            if not self.is_trace and not (self._flags & os.O_APPEND and Nondeterminism.has_interception()):
                 outside.save_news(self._name)
             self._go_live(may_create=True)
         elif self._is_readable or is_kept or not _may_have_later_call():
@@ -1132,7 +1139,8 @@ class Handle:
         self._forbid_replay_of_appends()
 
     def _forbid_replay_of_appends(self) -> None:
-        """Those by a duplicate are in no log, so the next logged change must not put their cuts in reserve."""
+        """Those by a duplicate are in no log, so the next logged change must not put their output snapshots in
+        reserve."""
         if self._is_writable and self._flags & os.O_APPEND:
             CoveredChanges.note_unlogged_read()
 
@@ -1359,11 +1367,11 @@ class Handle:
         lseek(other, self.tell(), os.SEEK_SET)
         for descriptor in self.descriptor, *(duplicates.of(self.descriptor) if self._is_exposed else ()):
             dup2(other, descriptor, inheritable=os.get_inheritable(descriptor))
-            self._tell_net(descriptor)
+            self._tell_interception(descriptor)
         self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
         self.await_file = None
 
-    def _tell_net(self, descriptor: int) -> None:
+    def _tell_interception(self, descriptor: int) -> None:
         """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
         is_known = self._step == _current_step() and not (self._is_too_large or self._is_long_log)
         if self._is_rewritten or (self._is_exposed and is_known):
@@ -1439,7 +1447,7 @@ def _sight(descriptor: int) -> _Sighting:
     return _Sighting(size_bytes, samples, status.st_ino, status.st_mtime_ns)
 
 
-def likeness(descriptor: int) -> tuple[int, bytes]:
+def fingerprint(descriptor: int) -> tuple[int, bytes]:
     """What a copy of a large file has in common with it."""
     return _sight(descriptor)[:2]
 

@@ -1,7 +1,7 @@
 """Files that are written through a memory map. No system call shows those writes, so a re-run would find its own there.
 
-Such a map is protected, and its stores wait for a cut (`files/protected`). This module spares a step those cuts while
-its input log will do, and serves the work items that can have none.
+Such a map is protected, and its stores wait for an output snapshot (`files/protected`). This module spares a step those
+snapshots while its input log will do, and serves the work items that can have none.
 
 A *stretch* begins when a map is made, as an actor's call begins, and after each wait for the engine. What a small map
 holds is then saved. A re-run works on a *view* of that, at the map's own address. When it comes to something new, the
@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 
 from upwell._core import procfs
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
+from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_exempted_methods
 from upwell._native import ChildMaps, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import fresh_maps
@@ -50,11 +50,11 @@ paths: set[str] = set()
 put_back: set[str] = set()
 """Those that hold just what the checkpoint had. A replay must write there all over again, so they have no view."""
 of_children: list[str] = []
-"""Those that child processes may store to, as the last cut found them."""
+"""Those that child processes may store to, as the last output snapshot found them."""
 
-has_cuts: Callable[[], bool] = bool
-"""Whether the work item's outputs go with cuts."""
-may_have_cuts: Callable[[], bool] = bool
+has_output_snapshots: Callable[[], bool] = bool
+"""Whether the work item's outputs go with output snapshots."""
+may_have_output_snapshots: Callable[[], bool] = bool
 descriptor_methods: list[tuple[type, str]] = []
 """The methods that write to a file, or lock it, by its descriptor."""
 
@@ -68,7 +68,7 @@ _private: list[_Region] = []
 _is_incomplete = False
 """The log has yet to be told of this stretch's end, for the sake of a large map."""
 _has_forked = False
-"""In this call, with no cuts."""
+"""In this call, with no output snapshots."""
 _spared: set[str] = set()
 """The files that already have all that this call's forks will store."""
 _copies_were_passed: bool | None = None
@@ -89,7 +89,7 @@ class _Region(NamedTuple):
     path: str
 
 
-@with_excused_methods
+@with_exempted_methods
 class _View:
     def __init__(self, region: _Region, content: bytearray) -> None:
         self.region, self.size_bytes, self._content = region, len(content), bytearray(content)
@@ -253,14 +253,16 @@ def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
     names = [it.path for it in regions]
 
     def is_large(region: _Region) -> bool:
-        is_tasks_segment = process.actor is None and region.path in _segments and Nondeterminism.has_net()
+        is_tasks_segment = process.actor is None and region.path in _segments and Nondeterminism.has_interception()
         return region.size_bytes > limit_bytes or names.count(region.path) > 1 or is_tasks_segment
 
     return {(it.path, it.offset): it for it in regions if is_large(it) == are_large}
 
 
 def can_protect() -> bool:
-    return Nondeterminism.has_net() and (has_cuts() or not (process.actor and process.actor.background))
+    return Nondeterminism.has_interception() and (
+        has_output_snapshots() or not (process.actor and process.actor.background)
+    )
 
 
 def end_protection() -> None:
@@ -292,7 +294,7 @@ def prepare_fork(*, is_native: bool = False) -> list[str]:
     is_new = not {it.address for it in _mapped().values()} <= {it.address for it in (_in_stretch if _call else ())}
     if is_new and (_is_in_call() or (not _call and threading.current_thread() is threading.main_thread())):
         begin_call()
-    if (regions or _private) and not may_have_cuts() and Recorder.is_recording():
+    if (regions or _private) and not may_have_output_snapshots() and Recorder.is_recording():
         _has_forked = True
         _compare_dates(can_spare=not is_native)
     return [it.path for it in regions]
@@ -353,7 +355,7 @@ def end_call() -> None:
 def _spare_replay() -> None:
     """No log has what a fork or a thread of the call that is ending has stored to a large map, so its replay must store
     to private memory. That is not for a fork that lives on, which would never have the file again."""
-    if not process.actor or not (_has_forked or process.actor.background) or may_have_cuts():
+    if not process.actor or not (_has_forked or process.actor.background) or may_have_output_snapshots():
         return
     if not Recorder.is_recording() or ChildMaps.has_any_of([it.inode for it in _in_stretch]):
         return
@@ -526,7 +528,8 @@ def _catch_up() -> None:
 
 
 class _Overlapping:
-    """For an actor with threads or coroutines, and no cuts. Each turn is a stretch, and a replay has one view.
+    """For an actor with threads or coroutines, and no output snapshots. Each turn is a stretch, and a replay has one
+    view.
 
     What is saved forms one chain, in the order of the turns, from a whole copy after each checkpoint.
     """
@@ -582,7 +585,8 @@ class _Overlapping:
         return mapped
 
     def _spare_files(self) -> None:
-        """This call's stores were left to cuts, none of which could be restored. They are in the files already."""
+        """This call's stores were left to output snapshots, none of which could be restored. They are in the files
+        already."""
         self._is_sparing = True
         regions = [it for it in _all_mapped() if it.path not in put_back]
         for region in regions:
@@ -596,7 +600,7 @@ class _Overlapping:
         made."""
         _end_views(is_news=True)
         _share_again()
-        if not may_have_cuts():
+        if not may_have_output_snapshots():
             self.note_stores()
         if can_protect() or not (mapped := self._list()):
             return _saved.clear()
@@ -613,7 +617,7 @@ class _Overlapping:
         outside.save("")
 
     def note_stores(self) -> None:
-        """Just behind a cut that may let some through, or ahead of a turn whose stores wait for none."""
+        """Just behind an output snapshot that may let some through, or ahead of a turn whose stores wait for none."""
         if turns := paths and self._turns():
             turns.script.note_stores()
 
@@ -663,7 +667,7 @@ def _intercept() -> None:
     def showing(request: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
         _catch_up()
         _after_wait()
-        if not _views and _is_in_call() and not Nondeterminism.has_net():
+        if not _views and _is_in_call() and not Nondeterminism.has_interception():
             _sync(_mapped())
         return request(*args, **keywords)
 

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from upwell._core.recording import Excuse, unrecorded
+from upwell._core.recording import Exemption, unrecorded
 from upwell._native import Nondeterminism
 from upwell._worker.effects.files import opening, questions
 from upwell._worker.patching import sites
@@ -68,10 +68,10 @@ def _reading(real: Any, name: str) -> Any:
 
 @contextlib.contextmanager
 def _reading_on(name: str) -> Iterator[None]:
-    """A model names other files, so what its library reads is left to the net."""
+    """A model names other files, so what its library reads is left to interception."""
     with native_reads.openings_ignored():
         if name == "from_xml_path":
-            Nondeterminism.set_excuse(Excuse.NONE)
+            Nondeterminism.set_exemption(Exemption.NONE)
         yield
 
 

@@ -60,7 +60,7 @@ def hand_over(
     outcome = MAY_BE_MADE if answer else NOT_MADE
     request.settle(outcome)
     request.begin_anew(intent[0] if answer else None)
-    if answer:  # This process has gone on from a cut.
+    if answer:  # This process has gone on from an output snapshot.
         attached().session.flush()
     return outcome
 

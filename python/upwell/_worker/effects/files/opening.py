@@ -18,7 +18,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core import procfs
-from upwell._core.recording import excused, replayed, site_of, unrecorded
+from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._native import Nondeterminism, Recorder, Shim, birth_ns
 from upwell._worker.effects.files import (
     buffers,
@@ -264,7 +264,7 @@ def _fresh(descriptor: int) -> int:
     return descriptor
 
 
-@excused
+@exempted
 def open_descriptor(
     frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666, dir_fd: int | None = None
 ) -> int:

@@ -37,7 +37,7 @@ def first_name(frame: FrameType, path: str) -> str:
 
 def _take_over(first: str, path: str, pattern: re.Pattern[str]) -> bool:
     """Not if this attempt has used the old name too, since the number is then no PID."""
-    Recorder.doubt_new_change()  # A cut in reserve knows the file by its old name.
+    Recorder.doubt_new_change()  # An output snapshot in reserve knows the file by its old name.
     folder, work_item = os.path.dirname(path), owned.work_item_name()
     with unrecorded(), contextlib.suppress(OSError):
         if disks.is_guarded or disks.exists(path) or owned.has(first):

@@ -9,7 +9,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from upwell._core.recording import Excuse, excused
+from upwell._core.recording import Exemption, exempted
 from upwell._worker.effects.files.handles import SUBCLASS_USES, Handle
 from upwell._worker.patching.native_types import set_attributes
 
@@ -37,7 +37,7 @@ def replace_init(init: Callable[..., None]) -> None:
     """A call of the class goes by a slot, which must be made to look the method up as that of a Python class does."""
     get_slot = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.py_object, ctypes.c_int)(("PyType_GetSlot", ctypes.pythonapi))
     words = (ctypes.c_size_t * _TYPE_WORDS).from_address(id(io.FileIO))
-    _replace({"__init__": excused(functools.wraps(io.FileIO.__init__)(init), Excuse.INPUTS)})
+    _replace({"__init__": exempted(functools.wraps(io.FileIO.__init__)(init), Exemption.INPUTS)})
     words[list(words).index(get_slot(io.FileIO, _INIT_SLOT))] = get_slot(_Method, _INIT_SLOT)
 
 

@@ -72,7 +72,8 @@ def adapt(aiohttp: Any) -> None:
             connection = await await_unrecorded(real(self, req, *args, **keywords))
             with contextlib.ExitStack() as on_refusal:
                 on_refusal.callback(connection.close)
-                if across_restore.is_to_repeat():  # The last cut found it connecting, and it may have been sent since.
+                # The last output snapshot found it connecting, and it may have been sent since.
+                if across_restore.is_to_repeat():
                     across_restore.repeat()
                 on_refusal.pop_all()
         protocol = connection.protocol
@@ -90,7 +91,7 @@ def adapt(aiohttp: Any) -> None:
         return connection
 
     async def request(self: Any, method: str, *args: Any, **keywords: Any) -> Any:
-        """A restore from a cut resets its connection, at any point until the whole body has come."""
+        """A restore from an output snapshot resets its connection, at any point until the whole body has come."""
         ask = functools.partial(request, self, method, *args, **keywords)
         can_repeat = isinstance(keywords.get("data"), bytes | str | dict | list | tuple | None)
         across_restore = repeats.AcrossRestore(change_by(method.upper(), None), can_repeat)

@@ -26,7 +26,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import excused, recall, record, site_of, with_excused_methods
+from upwell._core.recording import exempted, recall, record, site_of, with_exempted_methods
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._worker.effects.network import datagrams, drawn_sends, responses
 from upwell._worker.patching import sites
@@ -80,7 +80,7 @@ class _Answer(NamedTuple):
     """None is the closing."""
 
 
-@with_excused_methods
+@with_exempted_methods
 class _Conversation:
     """One that is live."""
 
@@ -226,7 +226,7 @@ class _Conversation:
         return self._sent_bytes > 0 and (has_read or not any(it & POLLIN for it in ready))
 
 
-@with_excused_methods
+@with_exempted_methods
 class _Replay(_Conversation):
     _has_said_otherwise = False
 
@@ -411,7 +411,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     _open[id(sock)] = conversation = _Conversation(functools.partial(_log, request, site), site)
     conversation.opening = opening
     try:
-        return excused(_raw.connect)(sock, address)
+        return exempted(_raw.connect)(sock, address)
     except BlockingIOError:
         raise
     except OSError as error:
@@ -440,7 +440,7 @@ def _log(request: Request, site: int, entry: Any) -> None:
         record(site ^ _WAS_SILENT, None)
 
 
-@excused
+@exempted
 def _held_by_client(frame: FrameType | None, sock: Any) -> Any:
     """Another connection of the library's object that is making this one, as FTP has for its commands."""
     while frame and frame.f_globals.get("__name__") == "socket":
@@ -464,7 +464,7 @@ def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None
     if outer and not isinstance(outer, _Replay):
         outer.inner.append(None)
         _open[id(sock)] = _Conversation(functools.partial(outer.keep_inner, len(outer.inner) - 1))
-        return excused(_raw.connect)(sock, address)
+        return exempted(_raw.connect)(sock, address)
     _raw.connect(sock, address)
 
 
@@ -532,7 +532,7 @@ def prepare_send(sock: Any) -> None:
     if _raw.family.__get__(sock) == _socket.AF_UNIX and id(sock) not in _open:  # Such as an event loop's own alarm.
         return
     outside.send_background_inputs()
-    if not Nondeterminism.has_net():
+    if not Nondeterminism.has_interception():
         Nondeterminism.hold_send()
 
 
@@ -597,7 +597,7 @@ def follow(cls: Any) -> None:
                 if it := of(self):
                     it.close(self)
             finally:
-                excused(real)(self)
+                exempted(real)(self)
             if self in _unfollowed or datagrams.end_conversation(self):
                 _unfollowed.discard(self)
                 after_unlogged(sys._getframe())

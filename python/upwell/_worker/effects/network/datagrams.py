@@ -3,8 +3,9 @@
 A socket that listens too holds a conversation. If that was open at the death, a replay says it all again (`repeats`).
 The process is saved as it is closed. A replay holds back what is in the log until it knows which kind it has.
 
-What native code has drawn is in no log. So a datagram that may show that waits for a cut, which is in reserve, and a
-replay that comes to send another turns to that. But a conversation is held again, since a cut may have lost its answer.
+What native code has drawn is in no log. So a datagram that may show that waits for an output snapshot, which is in
+reserve, and a replay that comes to send another turns to that. But a conversation is held again, since a snapshot may
+have lost its answer.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import process
-from upwell._core.recording import excused, recall, record, site_of
+from upwell._core.recording import exempted, recall, record, site_of
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.replay import children, entropy, outside, repeats
@@ -55,7 +56,7 @@ class _WorkItem:
         return [sender] if sender in self.listeners else list(others)
 
     def allow_repeat(self, sender: Any, address: Any) -> None:
-        if recall(self.senders[sender]):  # Its closing has had a cut, which may be in reserve.
+        if recall(self.senders[sender]):  # Its closing has had an output snapshot, which may be in reserve.
             repeats.doubt()
         repeats.allow(f"an exchange of datagrams with {repeats.name_of(address)}")
 
@@ -143,7 +144,7 @@ def sending(real: Any, may_die_too: Callable[[str], bool]) -> Any:
         outside.touch()
         if self not in (work_item := _job()).senders:
             past = recall(place := site_of("closing", site))
-            work_item.senders[self] = past[0] if past else record(place, site_of(excused(entropy.real_urandom)(8)))
+            work_item.senders[self] = past[0] if past else record(place, site_of(exempted(entropy.real_urandom)(8)))
         work_item.askers.update(hearers := work_item.hearers_of(self))
         cover_draw(self, work_item.senders[self], content)
         if (past := recall(site)) and past[0][0] == zlib.crc32(content):

@@ -1,7 +1,7 @@
 """Keeps a replay from sending a server another native draw than the first attempt did.
 
-A savepoint has what was drawn before connecting. A later draw needs a cut, which holds the connection and so is in
-reserve. Only a conversation that has had no answer is sure to go on from that, since it can all be said again.
+A savepoint has what was drawn before connecting. A later draw needs an output snapshot, which holds the connection and
+so is in reserve. Only a conversation that has had no answer is sure to go on from that, since it can all be said again.
 """
 
 from __future__ import annotations
@@ -14,12 +14,12 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import thread
-from upwell._core.recording import excused, recall, record, site_of
+from upwell._core.recording import exempted, recall, record, site_of
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.replay import children, outside, repeats
 
 _MAX_COMPARED, _MAX_SENT_BYTES = 16, 1 << 20
-"""Each may take a cut."""
+"""Each may take an output snapshot."""
 _TIMEOUT_S = 5.0
 _raw = _socket.socket
 
@@ -32,14 +32,14 @@ def _has_drawn() -> bool:
 
 
 def _is_bound(sock: Any) -> bool:
-    name = excused(_raw.getsockname)(sock)
+    name = exempted(_raw.getsockname)(sock)
     return bool(name[1] if isinstance(name, tuple) else name)
 
 
 def save_before_connecting(sock: Any) -> None:
     """Call it only while no connection is open. A restore would wait for the address of a socket that is bound."""
     if _has_drawn() and not _is_bound(sock):
-        unconnected.append(inode := excused(os.fstat)(_raw.fileno(sock)).st_ino)
+        unconnected.append(inode := exempted(os.fstat)(_raw.fileno(sock)).st_ino)
         try:
             Nondeterminism.save_ahead()
         finally:
@@ -47,7 +47,8 @@ def save_before_connecting(sock: Any) -> None:
 
 
 class Opening:
-    """What a step says on a TCP connection until it is answered. A replay that says otherwise turns to the cut."""
+    """What a step says on a TCP connection until it is answered. A replay that says otherwise turns to the output
+    snapshot."""
 
     def __init__(self, sock: Any, site: int, address: Any) -> None:
         self._site, self._address, self._run = site_of("opening", site), address, thread.run
@@ -56,7 +57,7 @@ class Opening:
         self._is_over = bool(recall(self._site)) or not can_connect_again or not self._run or self._run.finished
 
     def end(self) -> None:
-        """Any later cut has this entry with it, and no replay that finds it compares."""
+        """Any later output snapshot has this entry with it, and no replay that finds it compares."""
         if not self._is_over and self._compared and Recorder.is_recording():
             record(self._site, None)
         self._is_over, self._sent = True, bytearray()
@@ -93,8 +94,8 @@ class Opening:
                     return outcome
 
     def _is_reset(self) -> bool:
-        has_cut = self._compared > 0 and not self._is_over and thread.run is self._run
-        return has_cut and self._restores != outside.restores
+        has_output_snapshot = self._compared > 0 and not self._is_over and thread.run is self._run
+        return has_output_snapshot and self._restores != outside.restores
 
     def _say_again(self, sock: Any) -> None:
         """By the same socket, which keeps its options and its place in any selector."""

@@ -70,7 +70,8 @@ class _Exchange:
         self.held: list[bytes] | None = None
         """What an earlier attempt sent, and this one has not."""
         self.sent: list[bytes] | None = []
-        """What this attempt has sent, unless that is too much to keep. A restore from a cut resets its connection."""
+        """What this attempt has sent, unless that is too much to keep. A restore from an output snapshot resets its
+        connection."""
         self._sent_bytes, self._restores = 0, outside.restores
         self.change = None if method in SAFE_METHODS else f"a {method} request to {connection.host}"
         self.checksum = 0

@@ -90,7 +90,7 @@ def _check_sockets(socket: Any) -> None:
             if is_talking:  # How much of its own alarm an event loop reads before it stops is a matter of timing.
                 _received = _received or hashlib.sha1()
                 _received.update(data)
-        elif here.logical_thread and is_talking and not (actor and actor.may_have_cuts()):
+        elif here.logical_thread and is_talking and not (actor and actor.may_have_output_snapshots()):
             here.logical_thread.turns.warn_of_conversation("a socket")
 
     def watch(cls: Any) -> None:

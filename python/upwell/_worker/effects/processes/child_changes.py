@@ -1,4 +1,5 @@
-"""What a work item's descendants do to files. Each change waits for a cut: see `crates/recorder/src/files/children`."""
+"""What a work item's descendants do to files. Each change waits for an output snapshot: see
+`crates/recorder/src/files/children`."""
 
 from __future__ import annotations
 
@@ -64,7 +65,7 @@ def note_start() -> None:
 
 
 def _check_change(may_be_repeat: bool) -> None:
-    """Ahead of its cut, which would replace any that is in reserve."""
+    """Ahead of its output snapshot, which would replace any that is in reserve."""
     if _starter and ChildChanges.has_lasting():  # No replay would say so.
         input_streams.run_as(_starter[0], lambda: Recorder.note_lasting_change(True))
     if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
@@ -73,7 +74,8 @@ def _check_change(may_be_repeat: bool) -> None:
             notices.refuse("children", reason, step=_starter[0].step if _starter else None)
         else:
             notices.warn(
-                "rewrites", "was recovered with no cut of its child processes, so they write their files again."
+                "rewrites",
+                "was recovered with no output snapshot of its child processes, so they write their files again.",
             )
 
 
@@ -119,7 +121,8 @@ class Command:
 
 @contextlib.contextmanager
 def with_scratch(token: int | None) -> Iterator[None]:
-    """Around a command and the logging of its end. One that makes only scratch files then needs no cut at all."""
+    """Around a command and the logging of its end. One that makes only scratch files then needs no output snapshot at
+    all."""
     if is_alone := token is not None and not children.has_children() and _scratch_lock.acquire(blocking=False):
         ChildChanges.set_scratch_token(token)
     try:

@@ -19,7 +19,7 @@ from upwell._core import child_notes
 from upwell._core.child_notes import Place
 from upwell._core.process import process, thread
 from upwell._core.reachable_refs import refs_within
-from upwell._core.recording import excused, recall, record, site_of, unrecorded
+from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import ObjectRef, Recorder
 from upwell._worker.effects import terminals
 from upwell._worker.patching import sites
@@ -70,7 +70,7 @@ def _prepare_fork() -> None:
         _place_fork(sites.at(frame, "a fork's place"))
 
 
-@excused
+@exempted
 def _place_fork(site: int) -> None:
     try:
         if (place := _place_at(site, 0)) and (input_stream := Recorder.input_stream()):
@@ -122,14 +122,14 @@ def _checking(real: Any) -> Any:
     return wait
 
 
-@excused
+@exempted
 def _check_forks() -> None:
     input_stream, driver = Recorder.input_stream(), _driver()
     if input_stream and driver and Place(driver, input_stream.step.hex(), 0).notes(child_notes.REFUSED):
         notices.refuse("a child's calls", child_notes.REASON)
 
 
-@excused
+@exempted
 def prepare(child: Any) -> Started:
     """Ahead of its start."""
     if not process.is_worker:
@@ -159,7 +159,7 @@ class Command:
         self._step, self._restores = _step(), outside.restores
         self._past = past = recall(site := site_of(_PLACE, site))
         if process.is_worker and Recorder.is_durable() and (past or not is_logged) and (driver := _driver()):
-            token = past[0] if past else record(site, excused(entropy.real_urandom)(12).hex())
+            token = past[0] if past else record(site, exempted(entropy.real_urandom)(12).hex())
             self._place = None if disks.is_debugging() else Place(driver, token, 0)
 
     @contextlib.contextmanager

@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core.recording import excused, recall, record, site_of, unrecorded
+from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, Recorder
 from upwell._worker.effects.files import copies, handles, maps
 from upwell._worker.effects.identity import locations
@@ -131,7 +131,7 @@ class _Trace(NamedTuple):
     logs: tuple[str, ...] = ()
     """And those that it only appended to."""
     products: bytes | Summary | None = None
-    """What it left on local disks, if no cut has that."""
+    """What it left on local disks, if no output snapshot has that."""
     identities: tuple[tuple[str, disks.Identity | None], ...] = ()
     """Of its own files there."""
     checksums: tuple[tuple[str, int], ...] = ()
@@ -238,7 +238,7 @@ class _Watch:
         trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
         is_lasting = ChildChanges.has_lasting() and any(disks.exists(it) and not disks.is_folder(it) for it in changed)
         trace = trace._replace(is_lasting=is_lasting or ChildChanges.have_connected() or not ChildChanges.are_caught())
-        if not (touched and local and Recorder.is_durable()) or maps.has_cuts():
+        if not (touched and local and Recorder.is_durable()) or maps.has_output_snapshots():
             return trace
         if (products := _keep(local, made)) and (isinstance(products, bytes) or products.kept):
             return trace._replace(products=products)
@@ -327,7 +327,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             return result
 
         with markers.around_command():
-            request.begin(site_of(excused(entropy.real_urandom)(8)))
+            request.begin(site_of(exempted(entropy.real_urandom)(8)))
             try:
                 with child_changes.with_scratch(request.intent):
                     result = request.carry_out(run_and_watch)
@@ -402,7 +402,7 @@ class _Child:
             request, watch = Request(site := _site_for(asker[0], options)), _Watch(options)
             if asker[1] is sites.Author.USER:
                 open_transactions.compare_deed(site)
-            token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))
+            token = request.outcome() if request.is_logged else site_of(exempted(entropy.real_urandom)(8))
             trace = past[0].put_back() if (past := recall(token)) else None
             child = _Child(token, watch, trace, cluster_children.Command(site, is_logged=request.is_logged))
             if isinstance(options.get("stdin"), _Pipe):
@@ -649,7 +649,7 @@ class _Pipe:
 
     def close(self) -> None:
         self._catch_up()
-        excused(self._pipe.close)()
+        exempted(self._pipe.close)()
         if Recorder.is_recording():
             self._child.note_progress()
 

@@ -123,7 +123,7 @@ def _adapt_processes(module: Any) -> None:
         if open_transactions.by_connection:
             open_transactions.compare_deed(sites.at(sys._getframe(1), outside.describe(getattr(self, "_args", ()))))
         if input_streams.run_as(input_stream, recall, _HAS_JOINED_CLUSTER):
-            repeats.doubt()  # The cut that followed its end may be in reserve.
+            repeats.doubt()  # The output snapshot that followed its end may be in reserve.
         if input_streams.run_as(input_stream, recall, _HAS_LASTING):
             markers.note_lasting(_HAS_LASTING, is_logged=True)
         past, file = input_streams.run_as(input_stream, _recall), io.FileIO(memory_file("tape"))

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.objects import get
 from upwell._core.process import attached
-from upwell._core.recording import Excuse, unrecorded
+from upwell._core.recording import Exemption, unrecorded
 from upwell._decorator import remote
 from upwell._native import Nondeterminism, TaskContext
 from upwell._worker.replay import contents
@@ -57,7 +57,7 @@ class Sign:
 
     def _await_recall(self, socket: _socket.socket, task_context: TaskContext) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        Nondeterminism.set_excuse(Excuse.ALL)
+        Nondeterminism.set_exemption(Exemption.ALL)
         with unrecorded(), contextlib.suppress(OSError):
             while socket is self._socket:
                 if socket.recv(len(self._token)) == self._token.encode():

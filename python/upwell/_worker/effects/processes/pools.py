@@ -14,7 +14,7 @@ import sys
 import weakref
 from typing import Any, NamedTuple
 
-from upwell._core.recording import excused, recall, record, site_of
+from upwell._core.recording import exempted, recall, record, site_of
 from upwell._native import ChildChanges, Recorder, read_without_yielding
 from upwell._worker.effects.files import copies, maps
 from upwell._worker.effects.processes import child_changes
@@ -36,7 +36,7 @@ _NOTE = "_upwell_note"
 
 
 class _Products(NamedTuple):
-    """The files that a piece has written whole on local disks, if no cut has them."""
+    """The files that a piece has written whole on local disks, if no output snapshot has them."""
 
     checksums: dict[str, int]
     contents: bytes | Summary | None
@@ -124,7 +124,7 @@ def _keep(use: _Use, changed: list[tuple[str, disks.Disk]], deeds: _Deeds) -> No
     if own:
         files = [path for path in own if disks.exists(path) and not disks.is_folder(path)]
         checksums = dict.fromkeys(own, 0) | {path: copies.checksum_of(path) for path in files}
-        is_all = len(own) == len(changed) and deeds.written_bytes <= sum(map(excused(os.path.getsize), files))
+        is_all = len(own) == len(changed) and deeds.written_bytes <= sum(map(exempted(os.path.getsize), files))
         record(_PRODUCTS, _Products(checksums, copies.keep_products(own, ()) if is_all else None))
 
 
@@ -140,7 +140,7 @@ def _log(use: _Use, number: int, result: bytes, has_failed: bool, deeds: _Deeds)
         changed = [(path, disks.disk_of(path) if path else ()) for path in sorted(deeds.paths)]
         if (checksums := use.expected.pop(number, None)) is not None:
             _compare(checksums)
-        elif changed and Recorder.is_durable() and not maps.has_cuts():
+        elif changed and Recorder.is_durable() and not maps.has_output_snapshots():
             _keep(use, changed, deeds)
         Request(_SITE).end((result, has_failed, changed))
         for path in deeds.paths:  # A savepoint may hold the pool, and only a replay would make them on another disk.

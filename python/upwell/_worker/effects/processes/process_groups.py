@@ -1,7 +1,8 @@
 """A `torch.distributed` group can be formed again only if all of its members are replayed together.
 
 So a replay has the living members give their workers up, as one does by itself whose collective has failed for the
-loss. Where the whole group cannot come back, the lost member goes on from its last cut, without its connections.
+loss. Where the whole group cannot come back, the lost member goes on from its last output snapshot, without its
+connections.
 """
 
 from __future__ import annotations
@@ -81,7 +82,7 @@ def _guard_waits() -> None:
 
 def _adapt(real: Any, _name: str) -> Any:
     def init_process_group(*args: Any, **keywords: Any) -> Any:
-        Nondeterminism.excuse_connections()
+        Nondeterminism.exempt_connections()
         if not Recorder.is_recording() or children.is_child:
             return real(*args, **keywords)
         past = _Group(*entry[0]) if (entry := recall(_SITE)) else None

@@ -99,7 +99,7 @@ def _note_creations(module: Any) -> None:
         maps.note_segment(file, is_afresh=True)
         if not children.is_child:
             if process.actor:  # No pickle could be made for each store by another process.
-                process.actor.allow_cuts()
+                process.actor.allow_output_snapshots()
             ProtectedMaps.carry(file)
             sign(file)
         return descriptor

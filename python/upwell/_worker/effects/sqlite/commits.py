@@ -86,7 +86,7 @@ def testify(path: str, intent: Intent, witness: Witness) -> None:
 @contextlib.contextmanager
 def announced(path: str, intent: Intent, witness: Witness, *, may_prove: bool) -> Iterator[None]:
     """Around the commit. A power cut must not keep that, and leave a witness which is still preparing."""
-    proves = may_prove and Nondeterminism.has_net() and _is_open(journal := f"{path}-journal")
+    proves = may_prove and Nondeterminism.has_interception() and _is_open(journal := f"{path}-journal")
     testify(path, intent, witness._replace(state=PROVING if proves else COMMITTING))
     if disks.exists(f"{path}-wal"):  # Otherwise SQLite syncs the file itself.
         disks.sync(path)

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from upwell._core.recording import Excuse, excused
+from upwell._core.recording import Exemption, exempted
 from upwell._worker.effects.sqlite import sqlite_functions
 from upwell._worker.patching import sites
 from upwell._worker.replay import outside
@@ -109,7 +109,7 @@ class Connection(_sqlite3.Connection):
                 setattr(self, name, value)
             self._upwell_setup.obstacle, self._upwell_setup.is_closed = "__init__", False
 
-    @excused
+    @exempted
     def close(self) -> None:
         super().close()
         self._upwell_setup.is_closed = True
@@ -159,7 +159,7 @@ def open_first(connection: Connection, database: Any, options: dict[str, Any]) -
         _sqlite3.Connection.__init__(connection, database, **options)
         return connection
 
-    excused((dice := Dice()).open, Excuse.LOADING)(connect)
+    exempted((dice := Dice()).open, Exemption.LOADING)(connect)
     connection._upwell_setup = Setup(database, options, dice)
 
 

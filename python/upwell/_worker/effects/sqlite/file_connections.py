@@ -15,7 +15,7 @@ from typing import Any
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
 from upwell._core.process import process, thread
-from upwell._core.recording import Excuse, excused, recall, record, site_of, unrecorded
+from upwell._core.recording import Exemption, exempted, recall, record, site_of, unrecorded
 from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
@@ -258,7 +258,7 @@ class Connection(connections.Connection):
         if not (path := _file_of(database, options)):
             return connections.open_first(self, database, options)
         is_by_connect = sys._getframe(1).f_globals.get("__package__") == __package__
-        return excused(_open_file, Excuse.INPUTS)(self, outside.asker(1 + is_by_connect), database, path, options)
+        return exempted(_open_file, Exemption.INPUTS)(self, outside.asker(1 + is_by_connect), database, path, options)
 
     def cursor(self, factory: Any = _sqlite3.Cursor) -> Any:
         return super().cursor(_recording(factory) if _session_of(self) else factory)

@@ -1,4 +1,4 @@
-"""Lets a cut outlast what is done to a SQLite file after it, by its own next commit or by anybody else.
+"""Lets an output snapshot outlast what is done to a SQLite file after it, by its own next commit or by anybody else.
 
 The restored library's memory would no longer describe the file. So its connections are *renewed*: they are closed with
 no effect on any file, and opened again. SQLite then recovers the file as after any crash, and a transaction that was
@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 SUFFIXES = "", "-journal", "-wal", "-shm"
 _TICK_S = 0.001
 _WRITE_TIMEOUT_TICKS, _READ_TIMEOUT_TICKS = 2000, 20
-"""Cuts wait so long for one statement, since that may be waiting for an output of this very process."""
+"""Output snapshots wait so long for one statement, since that may be waiting for an output of this very process."""
 _UNAWAITED_TIMEOUT_TICKS = 20_000
 
 
@@ -37,9 +37,9 @@ class _Barrier(_thread.RLock):  # type: ignore[misc]
 
 _connections: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
 _renewable: dict[str, list[Connection]] = {}
-"""By their files, while a cut is being taken."""
+"""By their files, while an output snapshot is being taken."""
 barrier = _Barrier()
-"""No thread enters SQLite between a cut's look at the connections and its pause."""
+"""No thread enters SQLite between an output snapshot's look at the connections and its pause."""
 os.register_at_fork(after_in_child=barrier._at_fork_reinit)  # type: ignore[attr-defined]
 
 
@@ -65,7 +65,8 @@ def add(connection: Connection) -> None:
 
 
 def hold(is_awaited: Callable[[], bool]) -> dict[str, int]:
-    """Ahead of a cut, until `release`. Returns how many connections each file has, or 0 unless all can be renewed."""
+    """Ahead of an output snapshot, until `release`. Returns how many connections each file has, or 0 unless all can be
+    renewed."""
     _await_writes(is_awaited)
     barrier.acquire()
     by_file = collections.defaultdict(list)
@@ -86,7 +87,7 @@ def _open_connections() -> list[Connection]:
 
 
 def _await_writes(is_awaited: Callable[[], bool]) -> None:
-    """A cut in the middle of a slow commit would replace a better one."""
+    """An output snapshot in the middle of a slow commit would replace a better one."""
     writes = [(use, use.count) for use in (it._upwell_session.use for it in _open_connections()) if use.may_write]
     for _ in range(_UNAWAITED_TIMEOUT_TICKS):
         if not any(use.depth and use.count == count for use, count in writes) or is_awaited():

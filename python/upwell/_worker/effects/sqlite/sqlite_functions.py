@@ -72,7 +72,7 @@ def run(database: int, text: str) -> bool:
 
 def has_open_blob(database: int) -> bool:
     """SQLite lists one as a statement that has no text. A thread that has the connection's mutex may be writing to
-    one, and waiting for the very cut that asks."""
+    one, and waiting for the very output snapshot that asks."""
     mutex, statement = c_void_p(_ask("db_mutex", c_void_p, c_void_p(database))), None
     if _ask("mutex_try", c_int, mutex):
         return True

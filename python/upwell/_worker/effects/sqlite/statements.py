@@ -22,7 +22,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.process import process
-from upwell._core.recording import site_of, unrecorded, with_excused_methods
+from upwell._core.recording import site_of, unrecorded, with_exempted_methods
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.sqlite import (
     commits,
@@ -156,7 +156,8 @@ class Failure:
 
 
 class _CoveredRequest:
-    """In place of a `Request`, for a thread that has no input log, as aiosqlite's. Cuts enclose its commits."""
+    """In place of a `Request`, for a thread that has no input log, as aiosqlite's. Output snapshots enclose its
+    commits."""
 
     def __init__(self, path: str) -> None:
         self._path, self.was_begun = path, False
@@ -171,7 +172,7 @@ class _CoveredRequest:
             CoveredChanges.cover_commit(self._path)
 
 
-@with_excused_methods
+@with_exempted_methods
 class Session:
     """Of one connection."""
 
@@ -266,7 +267,7 @@ class Session:
         if frame is None and not outside.is_stray():
             with self.use:
                 self.go_live(connection)
-                self.transaction.forget()  # No cut need go ahead of its commit.
+                self.transaction.forget()  # No output snapshot need go ahead of its commit.
                 outcome, cursor = self._execute_and_copy(connection, statement)
         else:
             may_write = verb not in _READS or statement.method == "executescript" or statement.is_lasting_pragma
@@ -337,7 +338,7 @@ class Session:
             commits.sync(self.files())
         found.end(outcome._replace(checksum=checksum, transaction_id=self._id_if(connection, outcome.in_transaction)))
         # Or else a process that went on from the reserve would be in doubt of this commit.
-        if frame and has_committed and (not found.was_begun or outside.is_cut_in_reserve):
+        if frame and has_committed and (not found.was_begun or outside.is_output_snapshot_in_reserve):
             outside.save()
         if isinstance(found.intent, Intent):
             commits.end(self.files()[0], found.intent)

@@ -15,12 +15,12 @@ use super::attempt::Attempt;
 use super::checkpoints::{Effort, Schedule};
 use super::divergence::ActorFindings;
 use super::favourites::Traffic;
-use super::interruptions::FAREWELL_TIMEOUT;
+use super::interruptions::SHUTDOWN_HOOK_TIMEOUT;
 use super::lead;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
+use super::stats::ActorStats;
 use super::unwinding::Trial;
-use super::vitals::Vitals;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Mark, ShardLog, Visibility, Waiter};
 
@@ -43,7 +43,7 @@ pub(crate) struct ActorInstance {
     /// What the worker has yet to say that it has loaded.
     restoring: Option<Restoring>,
     /// It is restored from its chain.
-    is_from_cut: bool,
+    is_from_output_snapshot: bool,
     /// The steps from this one on have come since the worker was given the actor.
     inherited_end: u64,
     /// The next step lacks something, and will be retried when that comes.
@@ -85,8 +85,8 @@ pub(crate) struct ActorInstance {
     is_rebalancing: bool,
     keeps_no_history: bool,
     /// Its worker is running its hooks, and has until then.
-    farewell_by: Option<Time>,
-    pub vitals: Vitals,
+    shutdown_hook_by: Option<Time>,
+    pub stats: ActorStats,
     pub traffic: Traffic,
 }
 
@@ -115,7 +115,7 @@ impl ActorInstance {
             next: None,
             in_flight: VecDeque::new(),
             restoring: None,
-            is_from_cut: false,
+            is_from_output_snapshot: false,
             inherited_end: 0,
             stalled: false,
             read_ahead: ReadAhead::default(),
@@ -140,8 +140,8 @@ impl ActorInstance {
             is_suspending: false,
             is_rebalancing: false,
             keeps_no_history: work_item.spec().keeps_no_history(),
-            farewell_by: None,
-            vitals: Vitals::begin(cx, work_item),
+            shutdown_hook_by: None,
+            stats: ActorStats::begin(cx, work_item),
             traffic: Traffic::default(),
         }
     }
@@ -185,16 +185,17 @@ impl ActorInstance {
     }
 
     /// Its worker is running its hooks. Returns until when it may.
-    pub fn farewell_deadline(&mut self, now: Time) -> Time {
-        *self.farewell_by.get_or_insert(now + FAREWELL_TIMEOUT)
+    pub fn shutdown_hook_deadline(&mut self, now: Time) -> Time {
+        *self.shutdown_hook_by.get_or_insert(now + SHUTDOWN_HOOK_TIMEOUT)
     }
 
     /// Whether the step needs no order: it is never to run, or else the process that was restored has it already.
     fn passes_over(&self, work_item: &WorkItem, index: u64) -> bool {
-        let is_in_cut =
+        let is_in_output_snapshot =
             || !work_item.is_open(index) || self.in_flight.contains(&StepId { work_item: self.work_item, index });
         work_item.step(index).is_some_and(|step| {
-            step.progress == Progress::Skipped || (self.is_from_cut && index < self.inherited_end && is_in_cut())
+            step.progress == Progress::Skipped
+                || (self.is_from_output_snapshot && index < self.inherited_end && is_in_output_snapshot())
         })
     }
 
@@ -294,7 +295,7 @@ impl ActorInstance {
     }
 
     /// Whether its last handle has gone, and the worker has run its hooks.
-    pub fn is_due_for_farewell(&self, shard_log: &ShardLog) -> bool {
+    pub fn is_due_for_shutdown_hook(&self, shard_log: &ShardLog) -> bool {
         let is_idle = self.in_flight.is_empty() && !self.stalled && !self.is_being_replaced();
         is_idle
             && shard_log.tables().work_item(self.work_item).is_some_and(|work_item| {
@@ -317,7 +318,7 @@ impl ActorInstance {
         self.schedule.note_step(now, effort);
         self.traffic.note_finish(now, !self.in_flight.is_empty());
         if checkpoint.is_some() {
-            self.vitals.note_checkpoint(now);
+            self.stats.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);
             self.schedule.note_checkpoint(now, cost_of(checkpoint, Duration::ZERO));
             (self.has_new_turns, self.schedule.may_take_image) = (false, false);

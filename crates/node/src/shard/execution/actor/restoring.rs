@@ -9,8 +9,8 @@ use super::saving::cost_of;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::checkpoints::retained_logs;
-use crate::shard::execution::cuts;
 use crate::shard::execution::matcher::Matcher;
+use crate::shard::execution::output_snapshots;
 use crate::shard::log::{ShardLog, Waiter};
 
 const TURN_PIECES_PER_ORDER: usize = 16;
@@ -26,8 +26,9 @@ impl ActorInstance {
     /// Lets the actor's calls overlap if they may, and tells its new worker how they and its threads took turns before.
     pub fn arrange_turns(&mut self, cx: &mut Context, work_item: &WorkItem, never_sent: Option<u64>) {
         self.max_in_flight.take_if(|_| work_item.spec().is_concurrent());
-        (self.inherited_end, self.is_from_cut) = (work_item.indices().end, work_item.current_chain().is_some());
-        if self.is_from_cut {
+        (self.inherited_end, self.is_from_output_snapshot) =
+            (work_item.indices().end, work_item.current_chain().is_some());
+        if self.is_from_output_snapshot {
             // The process goes on at once, and one of these may be about to crash. Each is named once for every
             // worker that has been given it.
             let named =
@@ -52,7 +53,7 @@ impl ActorInstance {
     }
 
     /// Its process has all the finished calls in it, and all that its background has done.
-    pub fn go_on_from_cut(&mut self, work_item: &WorkItem) {
+    pub fn go_on_from_output_snapshot(&mut self, work_item: &WorkItem) {
         let end = work_item.indices().end;
         (self.inherited_end, self.scripted, self.first_new, self.background_replayed) = (end, end, end, None);
     }
@@ -62,7 +63,8 @@ impl ActorInstance {
         let is_finished =
             |index| work_item.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
         let Some(next) = self.next.filter(|_| !self.is_restoring()) else { return false };
-        (self.is_from_cut || !(next..self.inherited_end).any(is_finished)) && self.has_background_caught_up()
+        (self.is_from_output_snapshot || !(next..self.inherited_end).any(is_finished))
+            && self.has_background_caught_up()
     }
 
     pub fn has_background_caught_up(&self) -> bool {
@@ -73,9 +75,9 @@ impl ActorInstance {
         self.restoring.is_some()
     }
 
-    /// Returns whether it was being restored from a cut.
+    /// Returns whether it was being restored from an output snapshot.
     pub fn end_restoring(&mut self) -> bool {
-        self.restoring.take().is_some() && self.is_from_cut
+        self.restoring.take().is_some() && self.is_from_output_snapshot
     }
 
     pub fn is_being_replaced(&self) -> bool {
@@ -84,7 +86,7 @@ impl ActorInstance {
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
     pub(super) fn restore(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<u64> {
-        if self.is_from_cut {
+        if self.is_from_output_snapshot {
             return self.restore_chain(cx, shard_log);
         }
         let work_item = shard_log.tables().work_item(self.work_item)?;
@@ -117,7 +119,7 @@ impl ActorInstance {
         self.restoring = Some(if is_from_capture { Restoring::Capture } else { Restoring::Pickle });
         self.schedule.may_take_image = is_from_capture;
         self.schedule.note_checkpoint(cx.now, cost);
-        self.vitals.note_restore(cx, shard_log.tables().work_item(self.work_item)?);
+        self.stats.note_restore(cx, shard_log.tables().work_item(self.work_item)?);
         Some(first)
     }
 
@@ -128,16 +130,16 @@ impl ActorInstance {
             cx.outbox.push(Output::Dismiss(self.session));
             return None;
         }
-        let chain = cuts::fetch(cx, shard_log, self.work_item).ok()??;
+        let chain = output_snapshots::fetch(cx, shard_log, self.work_item).ok()??;
         let work_item = shard_log.tables().work_item(self.work_item)?;
         chain.send(cx, work_item, self.session, self.gpus.clone());
         (self.stalled, self.restoring) = (false, Some(Restoring::Capture));
         (self.covered, self.schedule.may_take_image) = (work_item.indices().start, true);
-        self.vitals.note_restore(cx, work_item);
+        self.stats.note_restore(cx, work_item);
         Some(self.covered)
     }
 
-    /// The process that was restored from a cut is in the middle of this call.
+    /// The process that was restored from an output snapshot is in the middle of this call.
     pub fn resume_call(&mut self, step: StepId) {
         self.in_flight.push_back(step);
     }

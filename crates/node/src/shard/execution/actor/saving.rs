@@ -43,7 +43,7 @@ impl ActorInstance {
 
     /// A savepoint or an image, taken at that time in or before this step, has now been copied.
     pub fn note_capture(&mut self, at: Time, index: u64, is_between_steps: bool) {
-        self.vitals.note_capture(at);
+        self.stats.note_capture(at);
         self.schedule.note_cut(index);
         if is_between_steps && self.schedule.spoilt_before.is_none() {
             (self.schedule.takes_images, self.reminders) = (true, 0);
@@ -116,7 +116,7 @@ impl ActorInstance {
     }
 
     /// Warns if it is the network or the state's size that keeps a checkpoint back, and not the actor's own calls.
-    /// One that would go on from a cut has nothing to replay.
+    /// One that would go on from an output snapshot has nothing to replay.
     pub fn warn_if_far_behind(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         let is_held_back = self.steps_to_cover().is_some() || matches!(self.checkpoint, Checkpoint::Copying { .. });
         if self.schedule.is_far_behind(cx.now)
@@ -154,7 +154,7 @@ impl ActorInstance {
                 backlog = shard_log.tables().backlog(self.work_item, index, HEAVY_BYTES);
                 let works_unasked = self.has_new_turns && index == self.covered;
                 backlog.is_heavy |=
-                    works_unasked || self.schedule.spoilt_before.is_some() || self.vitals.uncovered() >= HEAVY_TIME;
+                    works_unasked || self.schedule.spoilt_before.is_some() || self.stats.uncovered() >= HEAVY_TIME;
                 if self.is_leaving() {
                     (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(shard_log));
                 }
@@ -195,7 +195,7 @@ impl ActorInstance {
         if state.is_some() {
             (self.schedule.takes_images, self.reminders) = (false, 0);
             self.schedule.note_cut(index);
-            self.vitals.note_checkpoint(now);
+            self.stats.note_checkpoint(now);
         }
         if state.is_some() || self.is_imaging {
             pacer.handle_copying(now, self.work_item);

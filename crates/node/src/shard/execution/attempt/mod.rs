@@ -24,7 +24,7 @@ pub(crate) struct Attempt {
     started_at: Time,
     /// The end of the log when the attempt began, and so of the history that it replays.
     began: Lsn,
-    /// A first run has none, and nor has a process that goes on from a cut.
+    /// A first run has none, and nor has a process that goes on from an output snapshot.
     replay: Option<Box<Replay>>,
     fidelity: Fidelity,
     /// Threads have asked, in this attempt or an earlier one, so even deterministic code has no one order.
@@ -137,7 +137,7 @@ impl Attempt {
     }
 
     /// Its process has been restored in the middle of it, and has nothing to repeat.
-    pub fn go_on_from_cut(&mut self, outputs: u64, items: u32) {
+    pub fn go_on_from_output_snapshot(&mut self, outputs: u64, items: u32) {
         (self.outputs, self.items, self.process, self.replay) = (outputs, items, Process::Resumed, None);
     }
 

@@ -31,7 +31,7 @@ impl Executor {
         let crashed = crashed && !captures::handle_crash(cx, shard_log, self, session);
         self.worker_pool.withhold(session);
         self.pending_checkpoints.drop(shard_log, blob_replicator, session);
-        let death = self.testimony.take(session);
+        let death = self.crash_evidence.take(session);
         if let Some(task) = self.workers.assignment(session).restoring_task() {
             self.workers.remove(session);
             if let Some(crash) = death.in_restore().filter(|_| crashed && shard_log.tables().work_item(task).is_some())

@@ -13,7 +13,7 @@ use crate::shard::execution::actor::ActorInstance;
 use crate::shard::execution::attempt::{Attempt, Start};
 use crate::shard::execution::matcher::Matcher;
 use crate::shard::execution::{
-    captures, carriers, cuts, dispatch_batch, lateness, lead, losses, memory_kills, unwinding,
+    captures, carriers, dispatch_batch, lateness, lead, losses, memory_kills, output_snapshots, unwinding,
 };
 use crate::shard::log::{ShardLog, Visibility, Waiter};
 use crate::shard::placement::{arrival_of, is_pinned, mobility_of};
@@ -75,7 +75,7 @@ impl Executor {
         blob_replicator: &mut BlobReplicator,
         id: TaskId,
     ) -> bool {
-        cuts::drop_if_behind(cx, shard_log, id);
+        output_snapshots::drop_if_behind(cx, shard_log, id);
         unwinding::end_if_hopeless(cx, shard_log, id);
         // What a work item read before it moved stayed behind. Asked for one by one, each would cost a replay two shard
         // messages.
@@ -104,7 +104,7 @@ impl Executor {
             instance.arrange_turns(cx, work_item, self.never_sent.remove(&id));
             self.instances.insert(id, instance);
             self.workers.assign(session, Assignment::Actor(id));
-            self.testimony.hand_over(session);
+            self.crash_evidence.hand_over(session);
             carriers::tell_of_all(cx, shard_log, session, &left_behind);
             self.pump(cx, shard_log, blob_replicator, id);
             return true;
@@ -283,12 +283,12 @@ impl Executor {
             cx.reply(session, Reply::Run(run));
         }
         let instance = self.instances.get_mut(&actor).expect("running a step removes no host");
-        if instance.is_due_for_farewell(shard_log) {
-            return shard_log.commit(cx, Record::Farewell(actor.actor()));
+        if instance.is_due_for_shutdown_hook(shard_log) {
+            return shard_log.commit(cx, Record::ShutdownHook(actor.actor()));
         }
         let running = instance.running().and_then(|step| shard_log.tables().step(step));
-        if running.is_some_and(|step| step.spec.id.is_farewell()) {
-            let by = instance.farewell_deadline(cx.now);
+        if running.is_some_and(|step| step.spec.id.is_shutdown_hook()) {
+            let by = instance.shutdown_hook_deadline(cx.now);
             if by <= cx.now {
                 let (class, reason) = ("an actor".into(), "its hooks took too long".into());
                 return shard_log

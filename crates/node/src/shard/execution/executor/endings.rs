@@ -104,7 +104,8 @@ impl Executor {
         self.fail_steps(cx, shard_log, worker, steps, |_| failure.clone())
     }
 
-    /// The same for all that it is running, since none of that can have a cut. A call that was seen is unwound.
+    /// The same for all that it is running, since none of that can have an output snapshot. A call that was seen is
+    /// unwound.
     pub fn fail_obstructed(
         &mut self,
         cx: &mut Context,

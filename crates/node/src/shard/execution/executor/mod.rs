@@ -17,7 +17,7 @@ pub(crate) use self::workers::Assignment;
 use self::workers::Workers;
 use super::actor::ActorInstance;
 use super::attempt::Attempt;
-use super::blame::Testimony;
+use super::blame::CrashEvidence;
 use super::checkpoints::{Pacer, PendingCheckpoints, References};
 use super::divergence::Replay;
 use super::favourites::Favourites;
@@ -48,7 +48,7 @@ pub(crate) struct Executor {
     checkpoints: Pacer,
     pub pending_checkpoints: PendingCheckpoints,
     pub references: References,
-    pub testimony: Testimony,
+    pub crash_evidence: CrashEvidence,
     pub memory_kills: MemoryKills,
     /// The tasks whose replays have differed, and that get no worker which has run others.
     cold_tasks: Set<TaskId>,
@@ -85,7 +85,7 @@ impl Executor {
             checkpoints: Pacer::default(),
             pending_checkpoints: PendingCheckpoints::default(),
             references: References::default(),
-            testimony: Testimony::default(),
+            crash_evidence: CrashEvidence::default(),
             memory_kills: MemoryKills::default(),
             cold_tasks: Set::default(),
             earlier_changes: EarlierChanges::default(),
@@ -140,14 +140,14 @@ impl Executor {
         step.is_some_and(|step| self.earlier_changes.is_repeat(step, append))
     }
 
-    /// For the threads that a worker's steps have started: they are declared, or run ahead, if all those steps do.
+    /// For the threads that a worker's steps have started: they are deterministic, or run ahead, if all those steps do.
     pub fn visibility_of(&self, shard_log: &ShardLog, session: SessionId) -> Visibility {
         let tables = shard_log.tables();
         let on_worker = self.attempts.values().filter(|attempt| attempt.session == session);
         let sights = on_worker.filter_map(|attempt| Visibility::of_step(tables, attempt.step));
-        let common = sights.reduce(|one, other| if one == other { one } else { Visibility::Undeclared });
+        let common = sights.reduce(|one, other| if one == other { one } else { Visibility::Nondeterministic });
         let of_idle_actor = || Some(Visibility::of(tables.work_item(self.actor_on(session)?)?.spec(), None));
-        common.or_else(of_idle_actor).unwrap_or(Visibility::Undeclared)
+        common.or_else(of_idle_actor).unwrap_or(Visibility::Nondeterministic)
     }
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
@@ -200,7 +200,7 @@ impl Executor {
     }
 
     pub fn handle_begin(&mut self, worker: SessionId, task: Option<TaskId>) {
-        self.testimony.handle_begin(worker);
+        self.crash_evidence.handle_begin(worker);
         let outputs = self.host_on(worker).map_or(0, |instance| instance.outputs());
         if let Some(attempt) = self.attempt(worker, task) {
             attempt.handle_begin(outputs);

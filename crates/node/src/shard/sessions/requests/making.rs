@@ -9,7 +9,7 @@ use upwell_store::tables::{Answer, By, Record};
 
 use super::{Asker, RequestHandler};
 use crate::context::Context;
-use crate::shard::execution::{Asks, Question, Verdict, cuts, unwinding};
+use crate::shard::execution::{Asks, Question, Verdict, output_snapshots, unwinding};
 use crate::shard::log::{Deferred, Mark, Visibility, name_route};
 use crate::shard::sessions::background;
 use crate::shard::sessions::long_history::warn_if_long;
@@ -126,7 +126,7 @@ impl RequestHandler<'_> {
             }
             let is_new = self.executor.host_on(session).is_some_and(|instance| instance.has_background_caught_up());
             if let (true, By::Step { step, .. }, Asks::Submission(_)) = (is_new, asker.by, asks)
-                && cuts::outruns_replay(cx, self.shard_log, self.executor, step)
+                && output_snapshots::outruns_replay(cx, self.shard_log, self.executor, step)
             {
                 self.end_process(asker);
                 return proposed;
@@ -153,7 +153,7 @@ impl RequestHandler<'_> {
         };
         if matches!((&verdict, asks), (Verdict::New(_), Asks::Submission(_)))
             && (unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
-                || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
+                || output_snapshots::outruns_replay(cx, self.shard_log, self.executor, step)
                 || (asks.is_call() && unwinding::ends_stray_task(cx, self.shard_log, self.executor, step)))
         {
             self.end_process(asker);

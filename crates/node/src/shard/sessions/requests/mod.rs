@@ -14,7 +14,7 @@ use upwell_store::tables::{By, Record, StepId, Tables};
 
 use crate::Output;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Interruptions, captures, cuts};
+use crate::shard::execution::{Asks, Executor, Interruptions, captures, output_snapshots};
 use crate::shard::log::{AT_ONCE, Appender, Deferred, Mark, ShardLog, Visibility, borrow_route};
 use crate::shard::placement::Surveys;
 use crate::shard::sessions::flush_predictor::FlushPredictor;
@@ -83,14 +83,14 @@ impl RequestHandler<'_> {
                 Asker { id, reader: Reader { task: within, visibility }, by: By::Step { step, slot: None } }
             }
             None => {
-                // A process that has been restored from a cut goes on naming it as its first session did.
+                // A process that has been restored from an output snapshot goes on naming it as its first session did.
                 let is_background = within.is_some_and(|id| id == id.caller.background());
                 let instance = self.executor.host_on(session).filter(|_| is_background);
                 let living = instance
                     .map(|instance| instance.work_item)
                     .filter(|work_item| tables.work_item(*work_item).is_some_and(|work_item| !work_item.is_dead()));
                 let by = living.map_or(lease, |work_item| By::Step { step: StepId::background(work_item), slot: None });
-                let visibility = if driver { Visibility::Driver } else { Visibility::Undeclared };
+                let visibility = if driver { Visibility::Driver } else { Visibility::Nondeterministic };
                 Asker { id, reader: Reader { task: None, visibility }, by }
             }
         };
@@ -104,7 +104,7 @@ impl RequestHandler<'_> {
         let is_pin = matches!(op, Op::Pin(_));
         let (end, may_rely_on_it) = (self.shard_log.appended(), !matches!(op, Op::Release(_) | Op::LetGo(_)));
         let is_unawaited =
-            matches!(op, Op::Submit { .. }) && !confirm && asker.reader.visibility == Visibility::Undeclared;
+            matches!(op, Op::Submit { .. }) && !confirm && asker.reader.visibility == Visibility::Nondeterministic;
         if !is_repeat {
             self.shard_log.private.note_request(&op);
             if !driver && matches!(op, Op::Submit { .. } | Op::Yield(_) | Op::Finish(_)) {
@@ -180,11 +180,13 @@ impl RequestHandler<'_> {
             Op::Synced(receipt) => self.handle_receipt(cx, asker, lease, receipt),
             Op::AwaitSave => self.await_save(asker),
             // One that is among another's requests. Its session router sees to any other.
-            Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
-            Op::Inexact(reason) => cuts::pass_inexact(cx, self.shard_log, self.executor, id.session, reason),
+            Op::OutputSnapshot(_) => cx.reply(id.session, Reply::OutputSnapshot { is_kept: false }),
+            Op::Inexact(reason) => {
+                output_snapshots::pass_inexact(cx, self.shard_log, self.executor, id.session, reason)
+            }
             Op::Obstructed(reason) => self.fail_obstructed(cx, asker, reason),
             Op::StaleLook => self.handle_stale_look(cx, asker),
-            Op::Uncover => cuts::uncover(cx, self.shard_log, self.executor, id.session),
+            Op::Uncover => output_snapshots::uncover(cx, self.shard_log, self.executor, id.session),
 
             Op::Get(objects) => self.get(cx, asker, objects),
             Op::Wait { objects, count, timeout, until_error, fetches } => {
@@ -212,14 +214,14 @@ impl RequestHandler<'_> {
             Op::ReadCancellation => self.note_cancellation_read(cx, asker),
             Op::KeepInputs => self.keep_inputs(asker),
             Op::HasChanged(when) => self.note_change(asker, when),
-            Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
+            Op::Dying => self.executor.crash_evidence.handle_dying(id.session, reader.task),
             Op::Unsure if reader.task.is_some() => self.doubt_step(cx, asker),
             Op::Unsure => self.doubt_actor(cx, asker),
             Op::ReadAfresh => self.note_read_afresh(asker),
-            Op::ExpectFarewell if self.executor.actor_on(id.session).is_none() => {
-                self.interruptions.expect_farewell(id.session)
+            Op::ExpectShutdownHook if self.executor.actor_on(id.session).is_none() => {
+                self.interruptions.expect_shutdown_hook(id.session)
             }
-            Op::ExpectFarewell => self.expect_actors_farewell(cx, asker),
+            Op::ExpectShutdownHook => self.expect_actors_shutdown_hook(cx, asker),
             Op::Retire => self.interruptions.retire(self.executor, id.session),
             Op::Outdated => cx.outbox.push(Output::Dismiss(id.session)),
             Op::Preparing => self.executor.handle_preparing(cx, self.shard_log, id.session, reader.task),

@@ -5,7 +5,7 @@ use upwell_store::tables::{By, WorkItem, is_news};
 
 use super::{Asker, RequestHandler};
 use crate::context::Context;
-use crate::shard::execution::{cuts, judge_background, unwinding};
+use crate::shard::execution::{judge_background, output_snapshots, unwinding};
 use crate::{Output, Recording};
 
 impl RequestHandler<'_> {
@@ -39,7 +39,7 @@ impl RequestHandler<'_> {
     /// For a step, or for an actor's background. If this returns true, the worker is heard no more.
     fn turns_to_reserve(&mut self, cx: &mut Context, asker: Asker) -> bool {
         let By::Step { step, .. } = asker.by else { return false };
-        cuts::turn_to_reserve(cx, self.shard_log, step.work_item).then(|| self.end_process(asker)).is_some()
+        output_snapshots::turn_to_reserve(cx, self.shard_log, step.work_item).then(|| self.end_process(asker)).is_some()
     }
 
     pub(super) fn doubt_actor(&mut self, cx: &mut Context, asker: Asker) {
@@ -70,7 +70,8 @@ impl RequestHandler<'_> {
 
     pub(super) fn handle_stale_look(&mut self, cx: &mut Context, asker: Asker) {
         let Asker { by, .. } = asker;
-        if matches!(by, By::Step { step, .. } if cuts::go_further_back(cx, self.shard_log, step.work_item)) {
+        if matches!(by, By::Step { step, .. } if output_snapshots::go_further_back(cx, self.shard_log, step.work_item))
+        {
             self.end_process(asker);
         }
     }

@@ -7,7 +7,7 @@ use upwell_store::tables::{By, Record, StepId, WorkItem, is_news};
 
 use super::{Asker, RequestHandler};
 use crate::context::Context;
-use crate::shard::execution::cuts;
+use crate::shard::execution::output_snapshots;
 
 impl RequestHandler<'_> {
     pub(super) fn set_input_stream(&mut self, Asker { id, reader, .. }: Asker, input_stream: InputStream) {
@@ -39,7 +39,9 @@ impl RequestHandler<'_> {
             |step: &StepId| self.shard_log.tables().work_item(step.work_item).is_some_and(|it| it.is_open(step.index));
         let call = if let By::Step { step, .. } = by { Some(step).filter(|it| it.index > 0) } else { None };
         if must_end
-            || call.filter(is_open).is_some_and(|call| cuts::outruns_replay(cx, self.shard_log, self.executor, call))
+            || call
+                .filter(is_open)
+                .is_some_and(|call| output_snapshots::outruns_replay(cx, self.shard_log, self.executor, call))
         {
             self.end_process(asker);
         } else if let Some(task) = reader.task {
@@ -61,7 +63,7 @@ impl RequestHandler<'_> {
             let differs = yielded.index < work_item.yielded(step.index);
             let replay = self.executor.replay(id.session, reader.task).filter(|_| differs && !is_retry);
             if replay.is_some_and(|mut it| it.turns_to_reserve(cx, self.shard_log) || it.tries_cold_worker())
-                || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
+                || output_snapshots::outruns_replay(cx, self.shard_log, self.executor, step)
             {
                 return self.end_process(asker);
             }
@@ -103,11 +105,11 @@ impl RequestHandler<'_> {
         }
     }
 
-    pub(super) fn expect_actors_farewell(&mut self, cx: &mut Context, Asker { id, .. }: Asker) {
+    pub(super) fn expect_actors_shutdown_hook(&mut self, cx: &mut Context, Asker { id, .. }: Asker) {
         let actor = self.executor.actor_on(id.session);
         let state = actor.and_then(|actor| self.shard_log.tables().work_item(actor)?.actor.as_ref());
-        if let Some(state) = state.filter(|state| !state.says_farewell()) {
-            self.shard_log.commit(cx, Record::ExpectFarewell(state.spec.id));
+        if let Some(state) = state.filter(|state| !state.has_shutdown_hook()) {
+            self.shard_log.commit(cx, Record::ExpectShutdownHook(state.spec.id));
         }
     }
 

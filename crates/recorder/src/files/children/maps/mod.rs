@@ -1,8 +1,9 @@
 //! The files that a work item's descendants have mapped for writing: see `journal/childrens-stores.md`.
 //!
-//! Nothing sees their stores. So no child has such a map until a cut holds it there, and every cut has a *twin* of the
-//! file. Another cut follows each result or call that the worker is given, and each *period*. A restored tree that
-//! finds the file changed makes the lost attempt's stores again in [`views`], for longer than those can have taken.
+//! Nothing sees their stores. So no child has such a map until an output snapshot holds it there, and every snapshot
+//! has a *twin* of the file. Another snapshot follows each result or call that the worker is given, and each *period*.
+//! A restored tree that finds the file changed makes the lost attempt's stores again in [`views`], for longer than
+//! those can have taken.
 
 mod own_maps;
 mod views;
@@ -28,10 +29,10 @@ pub use self::views::{go_ahead_of, go_on, has_any_of, has_views, publish};
 use super::changes::is_work_items;
 use crate::files::input_log::InputLog;
 use crate::files::stopwatch::Stopwatch;
-use crate::files::{cutting, held, protected, repeats};
+use crate::files::{held, output_snapshots, protected, repeats};
 
 const PAGE_BYTES: usize = 4 << 10;
-/// Each cut reads them through.
+/// Each output snapshot reads them through.
 const MAX_TWINNED_BYTES: usize = 256 << 20;
 /// A period is twice as long as the last if nothing has been stored.
 const LEAST_PERIOD: Duration = Duration::from_secs(1);
@@ -59,7 +60,7 @@ struct MappedFile {
     is_in_use: bool,
 }
 
-/// A call that has a cut ahead of it.
+/// A call that has an output snapshot ahead of it.
 struct Permit {
     arguments: [usize; 6],
     /// Of the files that it is for.
@@ -136,15 +137,16 @@ impl Subject {
     }
 }
 
-/// For a fork that has inherited writable maps. The call is held until a cut has them, and then fails. One that
-/// `is_native` asks for the supervisor's fence, since the thread of a fence of its own would make its `unshare` fail.
+/// For a fork that has inherited writable maps. The call is held until an output snapshot has them, and then fails. One
+/// that `is_native` asks for the supervisor's fence, since the thread of a fence of its own would make its `unshare`
+/// fail.
 pub fn announce_fork(is_native: bool) {
     let token = ptr::without_provenance_mut(std::process::id() as usize);
     // SAFETY: no map can have that length.
     unsafe { libc::mmap(token, 0, libc::PROT_WRITE, libc::MAP_SHARED, -1, (PAGE_BYTES * usize::from(is_native)) as _) };
 }
 
-/// The answer to a call that has had its cut. Without one, it needs another.
+/// The answer to a call that has had its output snapshot. Without one, it needs another.
 pub fn permitted(call: &HeldCall) -> Option<Answer> {
     with_state(|state| {
         let permit = state.permit.as_mut().filter(|it| it.arguments == call.arguments)?;
@@ -168,7 +170,7 @@ pub fn withdraw_permit() {
     with_state(|state| state.permit = None);
 }
 
-/// Ahead of a cut for this call. Returns false if none could hold its files.
+/// Ahead of an output snapshot for this call. Returns false if none could hold its files.
 pub fn prepare(call: &HeldCall, subject: &Subject) -> bool {
     let paths = match subject {
         // A database survives a restart, but not a memory that is older than its table of locks.
@@ -215,7 +217,7 @@ impl State {
         Ok(address)
     }
 
-    /// A cut carries one that has lost its name, as it does any memory that the tree shares.
+    /// An output snapshot carries one that has lost its name, as it does any memory that the tree shares.
     fn follow_names(&mut self) {
         let listed = own_maps::list("self");
         for file in &mut self.files {
@@ -327,7 +329,7 @@ pub fn note_pause(may_store_to: &dyn Fn(u64) -> bool) {
     }
 }
 
-/// The files that the next cut is to hold in place.
+/// The files that the next output snapshot is to hold in place.
 pub fn paths(has_retries: bool) -> Vec<OsString> {
     MAY_BE_KILLED.store(has_retries, SeqCst);
     let list =
@@ -338,20 +340,20 @@ pub fn paths(has_retries: bool) -> Vec<OsString> {
 /// The worker has been given a result or a call. It may tell a child of that, or of what another process has stored.
 pub fn pass_input() {
     if has_any() && with_state(|state| state.files.iter().any(|it| it.twin.is_some())) {
-        cutting::without_interpreter(views::await_end);
+        output_snapshots::without_interpreter(views::await_end);
         cover();
     }
 }
 
-/// The same, unless the engine has asked for it, as it does in the middle of a cut.
+/// The same, unless the engine has asked for it, as it does in the middle of an output snapshot.
 pub fn pass_result() {
-    (has_any() && InputLog::of_this_thread().is_some() && !cutting::is_unrecorded()).then(pass_input);
+    (has_any() && InputLog::of_this_thread().is_some() && !output_snapshots::is_unrecorded()).then(pass_input);
 }
 
 fn cover() {
-    if cutting::has_begun() {
+    if output_snapshots::has_begun() {
         let _covering = held::Covering::begin();
-        cutting::without_interpreter(|| held::take_cut(None));
+        output_snapshots::without_interpreter(|| held::take_output_snapshot(None));
     }
 }
 

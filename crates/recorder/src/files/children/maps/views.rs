@@ -23,14 +23,15 @@ use super::own_maps::{self, OwnMap};
 use super::{MappedFile, PAGE_BYTES, STATE, State, THREAD, has_any, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::stopwatch::Stopwatch;
-use crate::files::{cutting, opened, protected, repeats};
+use crate::files::{opened, output_snapshots, protected, repeats};
 
 const NAME: &str = "/memfd:view-of-map";
 const TICK: Duration = Duration::from_millis(1);
 const LOOK_GAP: Duration = Duration::from_millis(20);
 /// The lost attempt's children ran on for a period, perhaps so many times as fast as these do.
 const SPEED_RATIO: u32 = 2;
-/// They also ran while its next cut was on its way, and until the lease of a node that was cut off had run out.
+/// They also ran while its next output snapshot was on its way, and until the lease of a node that was cut off had run
+/// out.
 const MARGIN: Duration = Duration::from_secs(5);
 const MAX_PAUSES: u32 = 100;
 
@@ -96,7 +97,7 @@ impl View {
         remapping::map_in(call.thread, &path, call.arguments, Pass(Filter::PASS)).ok()
     }
 
-    /// A cut has the twin for it.
+    /// An output snapshot has the twin for it.
     pub fn leave_out(&self, path: &Path, options: &mut Options) {
         options.stand_ins.push((format!("{} (deleted)", self.name).into(), path.into()));
         options.leave_mappings.push(NAME.into());
@@ -246,11 +247,11 @@ pub fn go_on(rebuilt: &[PathBuf]) -> io::Result<()> {
     if changed.is_empty() {
         return show_views();
     }
-    // The answer may have to wait for a cut, which is for the calling thread to take.
+    // The answer may have to wait for an output snapshot, which is for the calling thread to take.
     let refuse = move || {
         protected::begin_thread();
         changed.iter().for_each(|path| repeats::refuse_stores(path, "its child processes"));
-        cutting::end_if_orphaned();
+        output_snapshots::end_if_orphaned();
         show_views()
     };
     thread::Builder::new().name("upwell-maps".into()).spawn(refuse).map(drop)
