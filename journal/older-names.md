@@ -50,11 +50,13 @@ What is typed or stored kept its name: `UPWELL_NET`, `UPWELL_TRACE_NOISE`, the l
 
 *Image* stayed, and `ARCHITECTURE.md` defines it as what a snapshot stores. It is CRIU's word for that. To write *snapshot* for it would have given the store and the node one word for two things, since a shard's log has snapshots too.
 
-`needs_cut` became `needs_output_snapshot`, and such names cost some hundreds of lines. So a comment says *output snapshot* once, and then *snapshot*. The script went wrong in three ways that a compiler would not see, and which reading its changes found: it renamed `UPWELL_NET` where a test gave that as a keyword, a parameter that pytest names in a string, and a table of nftables called `cut`.
+`needs_cut` became `needs_output_snapshot`, which is long, so a comment says *output snapshot* once, and then *snapshot*. The renaming still cost the worker 113 lines, and the crates 285.
+
+The simulator's traces were equal on 32 runs of 32, in eight modes, and `formats.golden` did not change. The script went wrong in ways that no compiler sees, and which reading its changes found. It renamed `UPWELL_NET` where a test gave that as a keyword, a parameter that pytest names in a string, a table of nftables called `cut`, and records that "are cut". It missed a phrase in a script that a test holds as text.
 
 ## What moved with it
 
 - `files`, `nondeterminism` and `claims` could not leave the binding alone. They call `inputs`, `task_turns` and the interpreter's host, which call them back, so all went to the `recorder` crate. Its tests link no interpreter: the linker drops what they do not reach.
-- `/proc` is parsed by the `proc` crate and `_core/procfs.py`. The `procfs` crate was not tried, since the same parsers must run in a signal's handler, and take names that are not UTF-8.
+- The files of `/proc` that many read (`maps`, `stat`, the lists of threads and children) are parsed by the `proc` crate and `_core/procfs.py`. One that has a single use, such as `pagemap`, is still opened there. The `procfs` crate was not tried, since the same parsers must run in a signal's handler, and take names that are not UTF-8.
 - `imaging.py` was split into when to save and how, and put together again. The halves shared twelve fields, and one reached into the other some sixty times.
 - A module counts as a shim if it imports `outside` (`_is_any_thread_in_change`). So each part of `http_clients.py` that has frames on the stack during a request still does.
