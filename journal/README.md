@@ -408,7 +408,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O422](bugs/O422-stop-misses-a-chain.md): `upwell stop` never caught a chain of brief tasks.
 - [O1113](bugs/O1113-stop-forgets-a-job.md): `stop` missed a job's work after a restart.
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others.
-- [G3300](bugs/G3300-job-runs-a-later-folder.md): the jobs of a sweep all ran the last configuration.
+- [G3300](bugs/G3300-job-runs-a-later-folder.md): the jobs of a sweep all ran the last configuration. **Still open, in whole or in part.**
 - [O2750](bugs/O2750-stop-saved-each-task.md): `upwell stop` took minutes for a long queue.
 - [O2753](bugs/O2753-stop-missed-a-waiting-shard.md): `upwell stop` reported success while a shard had no living copy.
 - [C1701](bugs/C1701-scripts-executor-drops-calls.md): a submitted script ended before its executor's late calls had run.
@@ -460,7 +460,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [C1704](bugs/C1704-fork-of-a-busy-executor.md): the forked child of a busy executor hung.
 - [C1716](bugs/C1716-daemon-keeps-script-alive.md): a daemon thread's executor kept its script from ending.
 - [O1117](bugs/O1117-finished-search-changes.md): a submitted script's search came back with other results.
-- [O1118](bugs/O1118-run-outlives-its-driver.md): a run of Tune or Train outlived its driver.
+- [O1118](bugs/O1118-run-outlives-its-driver.md): a run of Tune or Train outlived its driver. **Still open, in whole or in part.**
 - [O1903](bugs/O1903-second-search-forgot-the-first.md): a death in a script's second search lost what the first one's callbacks had done.
 - [O1901](bugs/O1901-failed-run-was-run-again.md): a script's run of Train that had failed was run again.
 - [O1900](bugs/O1900-resumed-search-reseeded-the-script.md): a resumed search gave its script other random numbers.
@@ -564,7 +564,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F257](bugs/F257-replay-says-something-else-over-tls.md): a replay that says something else over TLS raises.
 - [F293](bugs/F293-socket-of-a-frozen-worker.md): a replay could not bind a Unix socket on which its lost attempt still listened.
 - [F353](bugs/F353-bound-path-ends-in-nul.md): `bind` refused a Unix path that ended in NUL.
-- [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode. **Still open, in whole or in part.**
+- [F356](bugs/F356-socket-lost-its-mode.md) · [F510](bugs/F510-wandb-run-is-left-empty.md): a Unix socket that a replay bound again lost its mode.
 - [F2650](bugs/F2650-upload-times-out-as-one-piece.md): an upload by httpx timed out, since its pieces were sent as one.
 - [F1306](bugs/F1306-native-send-showed-a-draw.md): a native send showed a draw that was then lost.
 - [K13](bugs/K13-async-actor-on-a-socket.md) · [K512](bugs/K512-image-stays-under-way.md): an async actor that read a socket died in its replay.
@@ -751,7 +751,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [M1806](bugs/M1806-restart-gives-room-to-waiting-work.md): a restart gave the cores of actors with state to waiting ones.
 - [M1215](bugs/M1215-killed-work-never-moves.md): work that was killed for memory never tried another machine. **Still open, in whole or in part.**
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
-- [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted.
+- [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted. **Still open, in whole or in part.**
 - [M2801](bugs/M2801-crowded-actors-pause-for-minutes.md): actors that were crowded out paused for minutes beside an empty machine.
 - [M2802](bugs/M2802-displaced-parent-goes-before-its-children.md): a displaced task took the last GPU before its children.
 - [M2805](bugs/M2805-crowded-actor-gives-its-reservation-away.md): one kill for memory cost an actor its reservation.

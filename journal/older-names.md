@@ -60,3 +60,14 @@ The simulator's traces were equal on 32 runs of 32, in eight modes, and `formats
 - The files of `/proc` that many read (`maps`, `stat`, the lists of threads and children) are parsed by the `proc` crate and `_core/procfs.py`. One that has a single use, such as `pagemap`, is still opened there. The `procfs` crate was not tried, since the same parsers must run in a signal's handler, and take names that are not UTF-8.
 - `imaging.py` was split into when to save and how, and put together again. The halves shared twelve fields, and one reached into the other some sixty times.
 - A module counts as a shim if it imports `outside` (`_is_any_thread_in_change`). So each part of `http_clients.py` that has frames on the stack during a request still does.
+
+## Benchmarks that have gone
+
+Entries name `busy_neighbours`, `checkpoint_cost`, `overlap`, `placement`, `short_steps`, `simulators`, `snapshot_cost` and `watching`. Each answered one question, and no page or test ran it again, so it could break unnoticed, as `cuts` once did. Commit `be9a5cd2` has them all.
+
+`narrow` became rows of `envelope`, and lost its flags for other shapes, such as two nodes on a machine. `climb` and `machines` became steps of `full_size`. Older results are in `results/`, beside this page.
+
+## The bugs' programs
+
+Their folders once said where a bug was found, as `admitted` and `extras` did, and each had its own `_tools.py`. A script sorted them by words in their names, and by whether they open a SQLite file. Some fifty were then moved after reading the lists. So a program that touches two subjects is under only one.
+The tools became one package, but were not merged: several define `answer` or `differs`, with other timeouts and other errors caught, and one version would have changed what programs accept.
