@@ -714,6 +714,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#a-replay-that-left-out-its-calls-counted-as-faithful): a replay that left out its calls counted as faithful.
 - [Early](bugs/early.md#a-task-that-ran-again-sent-its-tensors-again): a task that ran again sent its tensors again.
 - [B6101](bugs/B6101-savepoint-behind-its-items.md): a generator that was saved as it repeated its items mixed two runs.
+- [B6800](bugs/B6800-quick-restore-ends-a-retreat.md): a quick restore changed the error of a task that always crashes.
 - [B6100](bugs/B6100-warm-replay-gives-no-warning.md): a replay in a warm worker differed with no warning.
 - [Early](bugs/early.md#found-by-the-audits-of-ordinary-programs-and-by-make-chaos-beside-them): found by the audits of ordinary programs, and by `make chaos` beside them.
 - [Early](bugs/early.md#the-engines-own-reading-was-laid-at-an-actors-door): the engine's own reading was laid at an actor's door.

@@ -2,6 +2,7 @@
 
 import ctypes
 import functools
+import math
 import os
 import time
 
@@ -9,6 +10,7 @@ import pytest
 
 import upwell
 from interception import matrix
+from upwell._worker.replay import outside
 from upwell.exceptions import NondeterminismError
 
 
@@ -61,12 +63,19 @@ def test_it_ends_with_the_keys_that_it_has_shown(testbed, folder, runner, crash,
     ] == []
 
 
-def test_one_that_always_crashes_still_fails(testbed, folder, matrix_by_value):
+def from_race_with_no_freeze():
+    """However long its restores take, none passes for a frozen machine."""
+    outside._MAX_GAP_S = math.inf
+    return matrix.from_race()
+
+
+@pytest.mark.parametrize("source", [matrix.from_race, from_race_with_no_freeze])
+def test_one_that_always_crashes_still_fails(testbed, folder, source, matrix_by_value):
     def crash(marker):
         ctypes.CDLL(None).mkdir(bytes(marker), 0o700)
         os._exit(1)
 
     with pytest.raises(NondeterminismError, match="call number 1, to add, was different"):
-        run("task", crash, folder, ledger := matrix.Ledger.remote(), matrix.from_race)
+        run("task", crash, folder, ledger := matrix.Ledger.remote(), source)
     assert len(matrix.told(folder, ledger)) == 2
     assert any("earlier output snapshot" in it for it in testbed.warnings())

@@ -215,7 +215,8 @@ class Request:
                 began_at = time.monotonic()
                 record(self._site, _Begun(intent))
                 save(self._path, is_done=False)
-                if not may_have_frozen(began_at):
+                # After a restore too, or the change's end would take the next snapshot, and so end the waypoints.
+                if restores == earlier and not may_have_frozen(began_at):
                     break
         return restores != earlier
 
