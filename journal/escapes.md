@@ -113,6 +113,8 @@ On a quiet machine a script's step took 2.1 ms, and 7.0 with four points (one ru
 To open the file for appending would let the node make the writes with no wait. But on a shared disk each would then take two saves and a sync, and a local file would no longer follow its job. A buffer would hold the last points back for as long as the script logs nothing. Neither was kept.
 
 **wandb is as it was:** that step took 240 ms. It has threads, a socket and a child process, and each `log` reaches all three. Every cut stops the child's threads one by one, and a step had 75 ms of processor time. To spare it, a restored script would have to resume the run in a new child.
+**A temporary folder makes it far slower.** The benchmark's row first logged to one, after importing PyTorch, and a step took 83 to 119 ms on a crowded machine. With an ordinary folder it took 2.1.
+The first call needed a savepoint, a step with scratch files has output snapshots in place of that, and those had not ended after 10 s. This is not mended.
 
 ## What failed, and wrong guesses
 
