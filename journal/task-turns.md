@@ -68,3 +68,6 @@ A turn was charged its whole length, though its thread had mostly waited for a c
 
 On four cores beside six busy loops and other load, one run each: before, the turns ended four times in 118 s, of which the test asks for one or two. Afterwards they ended where it asks, and once because the threads had not come to rest within 0.3 s.
 That run still met the test's limit of 120 s, since its restores took up to 19 s each. Without those loops it takes 14 s.
+
+`test_workers_ahead[beside_a_lock]` was flaky under load too. Its lock brings one savepoint, so the next falls due far sooner than a task's first. One that is under way as the backups are frozen keeps the worker from getting ahead, as it should.
+An interval of 0.05 s gave that timeout in one run of three. Load alone did not, in five, so the cause is likely and not proved. Those tests now have no periodic savepoints.
