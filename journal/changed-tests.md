@@ -358,3 +358,10 @@ The reader wrote none of the engine.
 | `test_full_network.py`, on another rig | Yes | The same links, loads and assertions |
 | `test_workers_ahead.py` has no periodic savepoints | Yes | No assertion has changed. A savepoint that falls due in a stall is now left to the observer |
 | `test_two_jobs_are_parted…`, which is new | Its assertions are | Its load was changed three times, to avoid a replay that sleeps again and a core that is lent at a savepoint |
+
+## A kill beside a child that has made a call
+
+The cases "after a snapshot" of `test_childrens_calls.py` took the last snapshot to be the one at the child's change. But another follows that change, and under load it may come after the child's call.
+The task then ends rightly, with no error, or the child gets `SessionLost` in the middle of its call. With a pause of up to 2 s ahead of the kill, about half of 54 runs went one of those ways. The call was made once in each that was counted.
+
+Those cases now kill up to five parents, until one is refused. Each kill must leave exactly one call, and one must bring the same error as before. The other cases still have one kill.

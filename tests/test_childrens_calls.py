@@ -1,6 +1,8 @@
 """A worker's child that uses the cluster never makes a call twice."""
 
 import asyncio
+import contextlib
+import functools
 import multiprocessing
 import os
 import shlex
@@ -13,7 +15,7 @@ import pytest
 
 import upwell
 from support import until
-from upwell.exceptions import NondeterminismError
+from upwell.exceptions import NondeterminismError, SessionLost
 
 
 @upwell.remote(num_cpus=0)
@@ -30,7 +32,8 @@ def act(name, folder, manner):
         (folder / "begun").touch()
     counter = upwell.get_actor(name)
     if manner != "no call":
-        upwell.get(counter.add.remote(1))
+        with contextlib.suppress(SessionLost):  # It has come back from a snapshot in the middle of its call.
+            upwell.get(counter.add.remote(1))
     os.kill(int((folder / "listener").read_text()), signal.SIGUSR1)
     until((folder / "go").exists)
 
@@ -48,25 +51,42 @@ def parent(name, folder, method, manner):
     assert child.exitcode == 0
 
 
+def kill_parent(start, cluster, folder, calls):
+    """Returns whether it was refused."""
+    heard, has_raised = [], False
+    earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
+    folder.mkdir()
+    (folder / "listener").write_text(str(os.getpid()))
+    (folder / "address").write_text(cluster.address)
+    with upwell.init(cluster.address, namespace="commands"):
+        counter = Counter.options(name="counter").remote()
+        ref = start(folder)
+        until(lambda: heard)
+        os.kill(int((folder / "pid").read_text()), signal.SIGKILL)
+        (folder / "go").touch()
+        try:
+            upwell.get(ref)
+        except NondeterminismError as error:
+            has_raised = True
+            assert "its child process had made calls" in str(error)
+        assert upwell.get(counter.add.remote(0)) == calls
+    signal.signal(signal.SIGUSR1, earlier)
+    return has_raised
+
+
+def is_refused(start, cluster, folder, manner):
+    """Another snapshot follows a child's change. If that comes between its call and the kill, nothing is run again,
+    and the kill has missed. The calls are counted each time."""
+    calls = int(manner not in ("no call", "own actor", "another cluster"))
+    kills = range(5 if manner == "after a snapshot" else 1)
+    return any(kill_parent(start, cluster, folder / str(it), calls) for it in kills)
+
+
 @pytest.mark.parametrize("manner", ["process", "pool", "after a snapshot", "no call"])
 @pytest.mark.parametrize("method", ["fork", "spawn"])
 def test_a_parent_that_dies_beside_its_child(method, manner, shared_cluster, tmp_path):
-    heard = []
-    earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
-    (tmp_path / "listener").write_text(str(os.getpid()))
-    with upwell.init(shared_cluster.address):
-        counter = Counter.options(name="counter").remote()
-        ref = parent.remote("counter", tmp_path, method, manner)
-        until(lambda: heard)
-        os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
-        (tmp_path / "go").touch()
-        if manner == "no call":
-            upwell.get(ref)
-        else:
-            with pytest.raises(NondeterminismError, match="its child process had made calls"):
-                upwell.get(ref)
-        assert upwell.get(counter.add.remote(0)) == (manner != "no call")
-    signal.signal(signal.SIGUSR1, earlier)
+    start = functools.partial(parent.remote, "counter", method=method, manner=manner)
+    assert is_refused(start, shared_cluster, tmp_path, manner) == (manner != "no call")
 
 
 def in_a_fork(function, *args):
@@ -96,22 +116,8 @@ def bare_parent(name, folder, manner):
 
 @pytest.mark.parametrize("manner", ["fork", "fork's fork", "fork's spawn", "thread", "after a snapshot", "no call"])
 def test_a_parent_that_dies_beside_a_bare_fork(manner, shared_cluster, tmp_path):
-    heard = []
-    earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
-    (tmp_path / "listener").write_text(str(os.getpid()))
-    with upwell.init(shared_cluster.address):
-        counter = Counter.options(name="counter").remote()
-        ref = bare_parent.remote("counter", tmp_path, manner)
-        until(lambda: heard)
-        os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
-        (tmp_path / "go").touch()
-        if manner == "no call":
-            upwell.get(ref)
-        else:
-            with pytest.raises(NondeterminismError, match="its child process had made calls"):
-                upwell.get(ref)
-        assert upwell.get(counter.add.remote(0)) == (manner != "no call")
-    signal.signal(signal.SIGUSR1, earlier)
+    start = functools.partial(bare_parent.remote, "counter", manner=manner)
+    assert is_refused(start, shared_cluster, tmp_path, manner) == (manner != "no call")
 
 
 def add_one():
@@ -188,20 +194,5 @@ GOING_ON = [("run", it) for it in ("own actor", "another cluster", "after one th
 
 @pytest.mark.parametrize(("starter", "manner"), RAISING + GOING_ON)
 def test_a_parent_that_dies_beside_a_command(starter, manner, shared_cluster, tmp_path):
-    heard = []
-    earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
-    (tmp_path / "listener").write_text(str(os.getpid()))
-    (tmp_path / "address").write_text(shared_cluster.address)
-    with upwell.init(shared_cluster.address, namespace="commands"):
-        counter = Counter.options(name="counter").remote()
-        ref = commander.remote(tmp_path, starter, manner)
-        until(lambda: heard)
-        os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
-        (tmp_path / "go").touch()
-        if (starter, manner) in GOING_ON:
-            upwell.get(ref)
-        else:
-            with pytest.raises(NondeterminismError, match="its child process had made calls"):
-                upwell.get(ref)
-        assert upwell.get(counter.add.remote(0)) == (manner not in ("own actor", "another cluster"))
-    signal.signal(signal.SIGUSR1, earlier)
+    start = functools.partial(commander.remote, starter=starter, manner=manner)
+    assert is_refused(start, shared_cluster, tmp_path, manner) == ((starter, manner) in RAISING)
