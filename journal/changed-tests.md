@@ -365,3 +365,8 @@ The cases "after a snapshot" of `test_childrens_calls.py` took the last snapshot
 The task then ends rightly, with no error, or the child gets `SessionLost` in the middle of its call. With a pause of up to 2 s ahead of the kill, about half of 54 runs went one of those ways. The call was made once in each that was counted.
 
 Those cases now kill up to five parents, until one is refused. Each kill must leave exactly one call, and one must bring the same error as before. The other cases still have one kill.
+
+## A commit in doubt
+
+`test_rows_with_drawn_keys_are_added_once[Plain-wal-commit]` expects an error because the WAL has gone. It left that to its own connection being the last to close. Once, at a load of 83, the WAL stayed. Its frames showed the commit, and the call went on rightly, with each row there once.
+The test now empties the WAL ahead of the kill, and its assertions are the same. With another connection held open, the old form fails and the new one passes.

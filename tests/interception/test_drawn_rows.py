@@ -86,10 +86,12 @@ def test_rows_with_drawn_keys_are_added_once(testbed, folder, host, journal, mom
         folder, moment
     )
     until((folder / "reached").exists)
+    if is_in_doubt := (journal, moment) == ("wal", "commit"):  # The WAL's frames would tell.
+        assert query(folder / "keys", "pragma wal_checkpoint(truncate)") == [(0, 0, 0)]
     testbed.kill_node(node)
     query(folder / "keys", "select * from keys")  # As a rule it is the last to close, and so removes the WAL.
     (folder / "go").touch()
-    if (journal, moment) == ("wal", "commit"):  # Another's equal commit would have left the same file.
+    if is_in_doubt:  # Another's equal commit would have left the same file.
         with pytest.raises(upwell.exceptions.OutcomeUnknownError, match="a commit to"):
             upwell.get(result, timeout=90)
         keys = query(folder / "keys", "select * from notes")
