@@ -877,6 +877,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 
 - [F2105](bugs/F2105-native-sync-fails-in-silence.md): a sync that failed after a native change was ignored.
 - [M1](bugs/M1-small-values.md): small values that are put kill nodes.
+- [M6801](bugs/M6801-full-tmpfs-refuses-slowly.md): a full node in `tmpfs` takes a minute to refuse a batch of puts.
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.

@@ -370,3 +370,10 @@ Those cases now kill up to five parents, until one is refused. Each kill must le
 
 `test_rows_with_drawn_keys_are_added_once[Plain-wal-commit]` expects an error because the WAL has gone. It left that to its own connection being the last to close. Once, at a load of 83, the WAL stayed. Its frames showed the commit, and the call went on rightly, with each row there once.
 The test now empties the WAL ahead of the kill, and its assertions are the same. With another connection held open, the old form fails and the new one passes.
+
+## A licence that was kept
+
+`evicted_task_misses_its_interrupt.py` kept one licence of six, once, at a load of 115. **The cause was not found.** It gave its tasks 15 s to start, and one that is interrupted ahead of its `try` rightly keeps its licence.
+On one crowded core only one of six had started by then, or none, and it passed all the same. So it now waits until all six licences are taken, and then for the same 15 s.
+
+The other suspect was the 10 s that an evicted task has to return in. Twelve tasks whose new workers took 6 to 25 s to start all gave their licences back.

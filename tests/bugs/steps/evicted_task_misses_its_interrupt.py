@@ -35,6 +35,7 @@ def main():
         for n in range(6)
         if not time.sleep(0.5)
     ]
+    until(lambda: get(licences.change.remote(0)) == len(refs))  # An interrupt ahead of its `try` would keep one.
     time.sleep(15)
     for ref in refs:
         ray.cancel(ref)

@@ -1,8 +1,10 @@
-# Bug M1: fixed.
+# Bug M6801: open, now and then.
+# Symptom: "its puts still wait"
 # It needs cgroup v1.
 # It takes a minute or so.
 """The nodes' folders are in `tmpfs`, on machines of 300 MB, so they can have no swap file. A script keeps many values
-of 28 kB, and the kernel kills a node. Right: no node dies, and what does not fit is refused."""
+of 28 kB, and the kernel killed a node (M1). Right: no node dies, what does not fit is refused, and there is room soon
+after the refs are dropped. But the release waits behind a batch of puts, each of which may wait seconds for room."""
 
 import threading
 
@@ -30,7 +32,10 @@ def main():
     if count_dead() or differs(len(answer(refs[0])), 28_000):
         return True
     refs.clear()
-    return differs(wait_until(lambda: attempt(lambda: len(get(ray.put(bytes(28_000)))), 10) == 28_000, 30), True)
+    has_room = wait_until(lambda: attempt(lambda: len(get(ray.put(bytes(28_000)))), 10) == 28_000, 30)
+    if not has_room and filler.is_alive() and not count_dead():
+        print("its puts still wait")
+    return differs(has_room, True)
 
 
 run(main)
