@@ -24,6 +24,33 @@ Its judge has a falsified record for each new rule, and caught them all.
 Running ahead is the observer's matter. Its *newer* form has async actors, tasks whose threads take turns, and callers of a busy actor.
 `make chaos` now has G1 to G4, G6, G7 and G9, in `chaos/clients/unwaiting.py` and `jobs.py`.
 
+### On the finished engine
+
+`235b897c` has the engine of `be9a5cd2`. Every run is listed, nothing was skipped, and none was repeated. Two ran at a time on ten cores, beside the long suite, at a load of 25 to 90. The build was not guided.
+
+| Commit | Mode | Seed | Nodes | Requests | Faults | Held | Broken | Forgiven |
+|---|---|---|---|---|---|---|---|---|
+| `235b897c` | Default | 9201 | 5 | 12,460 | 83 | 70 | **B9** | Five with no retries, whose lives had a kill of workers |
+| `235b897c` | `memory` durability | 9202 | 6 | 11,743 | 74 | 73 | **B9** | Three such |
+| `235b897c` | `--run-ahead` | 9203 | 7 | 12,324 | 78 | 75 | None | Three lost with a client that ran ahead |
+
+B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you): every node was killed, a voter stayed down, and no client got anything done in 42 s. The third run had that fault too, and went on.
+
+| Commit | Check | Seed | Size | Verdict |
+|---|---|---|---|---|
+| `235b897c` | The observer, with `--expect-ahead` | 9211; 9212; 9213 | 369 subjects each, of which 12; 14; 11 ran ahead | Held |
+| `235b897c` | Its newer form | 9214 | 392 subjects, of which 5 ran ahead | Held |
+| `235b897c` | [Real power cuts](#real-power-cuts), for 120 s | 9221 | 17 blackouts and 3,971 checks. All 54 canaries were lost | Held |
+
+**Not shown.**
+
+- B10 is not met: with no faults the p99 of the overhead was 32 to 77 ms, on that crowded machine.
+- The judge has rules for 77 promises, and 41 others have none, such as those of speed, scale, security and full disks. By chance a run also leaves a few untried: in the default mode D36, D51 and D56.
+- A whole run saw a rollout pinned only 13 or 14 times, and whether a fault ever found a result in the mailbox is not known. `tests/test_hand_off.py` aims at that.
+- The jobs' tasks are brief, so none was parked, and no job has an environment. All nodes see one file system, so no trace is put back on another disk.
+- The load keeps clear of the open bugs. The matrix below shows R3201 still.
+- `upwell list jobs` and `list metrics` leave out a shard that is between two primaries, and do not say so. That is from reading. The judge reads them once every shard is ready.
+
 ### While the engine still changed
 
 Every run is listed. They had six to eight cores of a machine at a load of 40 to 280, and the builds were not guided.
@@ -36,6 +63,9 @@ Every run is listed. They had six to eight cores of a machine at a load of 40 to
 | `c3d43239` | All, with `--run-ahead` | 9105 | 9,298 | 82 | **B9** | Three out of retries, and six lost while running ahead |
 | `c3d43239` | All, with `memory` durability | 9106 | 10,118 | 79 | **B9** | Two out of retries |
 | `f9e6b961` | G6, G7 and G9, with kills, freezes and partitions | 9107 | 4,513 | 37 | None | |
+| `63f59366` | `make chaos` | 1 | 16,317 | 13 | None | |
+
+The small run of chaos failed once, by a fault of the new load, which sent a `struct.Struct` to a task. Mended, it was cut short once, and passed three times.
 
 B9 is S1609 each time. In seed 9107 a rollout was seen pinned to its actor's core 129 times, which is when results are handed over. The whole runs saw that at most 11 times.
 

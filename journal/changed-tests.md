@@ -377,3 +377,13 @@ The test now empties the WAL ahead of the kill, and its assertions are the same.
 On one crowded core only one of six had started by then, or none, and it passed all the same. So it now waits until all six licences are taken, and then for the same 15 s.
 
 The other suspect was the 10 s that an evicted task has to return in. Twelve tasks whose new workers took 6 to 25 s to start all gave their licences back.
+
+## A reading of the last changes
+
+| Change | As strict? | Why |
+|---|---|---|
+| `hot_loop_loses_its_machine.py` waits for its kill | Yes | A task that had finished left nothing to check |
+| `test_one_that_always_crashes_still_fails` | Stricter | It gains a case |
+| The commit in doubt, and the licences | Yes | Each only makes sure of its starting point |
+| The kill beside a child | **Looser in one point** | Each kill still demands exactly one call. But the child now swallows `SessionLost`, which C1708 admits |
+| `small_values_kill_a_node_in_tmpfs.py` | **Looser** | A slow release of room is now an expected failure (M6801). A death or a loss still fails it |
