@@ -387,3 +387,13 @@ The other suspect was the 10 s that an evicted task has to return in. Twelve tas
 | The commit in doubt, and the licences | Yes | Each only makes sure of its starting point |
 | The kill beside a child | **Looser in one point** | Each kill still demands exactly one call. But the child now swallows `SessionLost`, which C1708 admits |
 | `small_values_kill_a_node_in_tmpfs.py` | **Looser** | A slow release of room is now an expected failure (M6801). A death or a loss still fails it |
+
+## A second stop with nothing left
+
+`stop_misses_a_waiting_shard.py` demanded that the second `upwell stop` find work, and once never got its status of 0. If the shard's backup returns well ahead of its home, the learner ends by itself, and the command says that there is nothing to stop, with status 1. That order gave it in two runs of two, and the usual one in none of twenty.
+The program now takes that answer too. It still demands that the learner take no more steps.
+
+## A disk that was full a moment ago
+
+`test_full_disk.py` stopped topping its disk up once all nodes said that it was full, and then read `upwell status`. Once that named no full disk. By reading, values that had just been dropped were deleted in between.
+It now goes on topping up until both say so.

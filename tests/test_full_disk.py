@@ -88,11 +88,10 @@ def show_that_it_is_full(cluster, folder):
         status = os.statvfs(folder)
         if (spare_bytes := status.f_bavail * status.f_frsize - 100_000_000) > 0:
             os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, spare_bytes)
-        return all(node["disk_is_full"] for node in cluster.nodes())
+        return all(node["disk_is_full"] for node in cluster.nodes()) and "disks are full" in cluster.command("status")
 
     with open(f"{folder}/ballast", "wb") as ballast:
         until(is_full_once_topped_up)
-    assert "disks are full" in cluster.command("status")
 
 
 def on_a_small_disk(folder):

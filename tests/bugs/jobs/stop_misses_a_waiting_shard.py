@@ -24,6 +24,12 @@ ray.get(begin.options(scheduling_strategy=On({node!r}, soft=True)).remote())
 """
 
 
+def has_left_nothing(status, text):
+    """If a backup returns first, the learner is sent to a node that has heard of the stop, and ends there."""
+    print(status, text)
+    return status == 0 or (status == 1 and "there is nothing to stop" in text and "It was stopped" in text)
+
+
 def main():
     cluster, steps = Nodes(5, "--copies", 2), WORK / "steps"
     copies = {
@@ -39,7 +45,7 @@ def main():
     assert cluster.settled(2)
     if said[0] != 0:
         assert "no living copy" in said[1]
-        assert until(lambda: cluster.upwell("stop", job)[0] == 0)
+        assert until(lambda: has_left_nothing(*cluster.upwell("stop", job)))
     time.sleep(2)
     before = len(steps.read_text())
     time.sleep(2)
