@@ -16,6 +16,8 @@ WARM_UP_S = 5.0
 PING_PAIRS = 16
 WATCH_GAP_S = 0.2
 PATIENCE_S = 180.0
+BUILD_PATIENCE_S = 300.0
+"""For the chains, before anything is measured. The slowest of many machines decides."""
 
 
 @dataclass(frozen=True)
@@ -89,8 +91,8 @@ class Run:
         with self._engine.batch():
             return {node: self._on(node, function, *args) for node, args in arguments.items()}
 
-    def _get(self, refs: dict) -> dict:
-        return dict(zip(refs, self._engine.api.get(list(refs.values()), timeout=PATIENCE_S), strict=True))
+    def _get(self, refs: dict, patience_s: float = PATIENCE_S) -> dict:
+        return dict(zip(refs, self._engine.api.get(list(refs.values()), timeout=patience_s), strict=True))
 
     def _living(self, refs: dict, survivors: list[str]) -> list:
         return list(self._get({node: refs[node] for node in survivors if node in refs}).values())
@@ -129,7 +131,8 @@ class Run:
             node: lineage.Estate(self._notes, owner, node, plan.depth, plan.hoard)
             for owner, node in enumerate(self._nodes)
         }
-        refs = self._get(self._on_each({node: (estate,) for node, estate in estates.items()}, lineage.build))
+        building = self._on_each({node: (estate,) for node, estate in estates.items()}, lineage.build)
+        refs = self._get(building, BUILD_PATIENCE_S)
         self._get(self._on_each(dict.fromkeys(self._nodes, (self._notes,)), lineage.forget_runs))
         return {node: (estates[node], refs[node]) for node in estates}
 
