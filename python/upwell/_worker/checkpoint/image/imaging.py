@@ -517,7 +517,8 @@ class Snapshotter:
         return None
 
     def _interrupt(self, run: Run) -> None:
-        if thread.run is run:
+        """Another may have been taken since this one fell due. Its writer would undo the beginning of a new chain."""
+        if thread.run is run and not self._is_busy():
             with _unwatched(), signals.deferred():
                 # Whatever goes wrong, the code that was interrupted must not meet it.
                 with unrecorded(), contextlib.suppress(Exception):
