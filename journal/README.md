@@ -368,6 +368,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 
 - [F1301](bugs/F1301-snapshot-cut-a-write-short.md): a snapshot cut a blocking write short.
 - [R2652](bugs/R2652-slow-tasks-cuts-begin-afresh.md): on a slow machine each task's cuts began afresh, and an actor was falsely said to lag.
+- [B6200](bugs/B6200-a-chain-begins-while-the-last-delta-is-written.md): an actor's snapshot named deltas that it did not follow, and could not be restored.
 - [B5801](bugs/B5801-throttled-savepoint-waits-for-itself.md): a task with cuts hung if it took a savepoint while its program was held back.
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.

@@ -206,3 +206,33 @@ Two runs also lost their chains to a race in `benchmarks.fleet`, where one node 
 It takes the same sixteen machines as before, for the sake of the comparison.
 
 **The question for 2,000 nodes,** if that run is right. Do a node's figures stay as they are on 128, through fifty deaths with the leader, a rack and a partition, and at 1.5 million tasks a second? No smaller cluster has that many deaths at once, four copies of each shard or forty sections.
+
+### The answers
+
+Both ran a guided build of `faff88db`, on machines that were taken as they came. [The manual](../docs/scale.md) has the figures. The reports are `16-machines-last.jsonl` and `250-machines-no-verdict.jsonl`.
+
+**On 128 nodes every answer was right.** All 3.7 million samples were whole, and no living node was declared dead. Each run had other machines, so no gain is surely the engine's.
+
+| For each of the three faults | `aded9bca` | `6b2f3825` | `faff88db` |
+|---|---|---|---|
+| The median restore takes, s | 5.4; 6.6; 8.5 | 5.7; 7.4; 8.2 | 3.6; 4.9; 7.4 |
+| The longest takes, s | 14; 16; 40 | 15; 28; 39 | 8.8; 10; 17 |
+| A simulator stalls at p99, s | 13; 18; 30 | | 8.1; 13; 20 |
+| The longest that a shard saved nothing in the partition, s | 12 | 16 | 5.5 |
+| The learner's updates | 20 | | 47 |
+
+The warm-up was 60 s. The rate after all faults is of the twelve seconds after the healing, while actors move back. The even rate held at about 750 from its tenth second on, and its mean misses for the start.
+The busiest node ran 1.3 times as many tasks as the median one, and 1.6 when skewed.
+
+**On 2,000 nodes the main job had no verdict,** because of [B6200](bugs/B6200-a-chain-begins-while-the-last-delta-is-written.md), which the work above had brought in an hour earlier.
+It had played 398,449 episodes when its wait for the last ones ran out, and we then killed the driver. The chains and the 25 cut-off drivers were right, and all 70 million samples were whole.
+
+- **The figures are from the hosts' traces,** summed up by hand. Useful work was 50.9% in the twelve seconds before the first fault, and had risen from 24% over the minute before. It fell to 32, 32 and 18% after the faults. A call that ran on two machines counts twice in those.
+- **A node's figures are nearly those of 128 nodes.** The median restore took 4.5, 4.9 and 6.3 s. A median machine lost 4% of its time to the hypervisor, and the worst 58%.
+- **What grew is the wait for a verdict.** With the leader among the dead, nodes heard of a new one after 2.6 to 8.1 s, and the deaths were known after 5.4 to 9.1 s, for 1.6 on 128 nodes. The rack's took 3.6 s. Heartbeats were slow, and suspects were given up to 2.2 s.
+- **The learner gives way first.** It made 9 updates, and warned that it would take 150 s to come back. Over 2,000 times two living nodes went through a third.
+- **Six living nodes of one machine were declared dead,** two minutes after the measuring had ended. There were 14 verdicts in that time, and the count leaves out machines that had been cut off. The cause was not found. One machine's tunnel was reported silent just then.
+- **The even rate was 1.12 million a second** over its minute, and about 1.3 million by the end. That is from the notes of the 1,985 producers that had ended 100 s later. We did not wait for the other fifteen, so its answers were not checked. It followed the killed job on the same nodes, and the skewed rate was not run.
+- **To build the chains took 260 s,** on machines that were half idle, against 97 s on 128 nodes. This run already had the longer wait for that, which the commit lacks. It used up the time that the skewed rate would have had.
+
+**Not measured:** new work while the chains come back, the highest rate that holds, and the simulator's costs, which were not fitted again.

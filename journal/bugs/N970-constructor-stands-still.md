@@ -66,3 +66,5 @@ On 64 machines those were 22,400 episodes, at about 430 a second, with a smooth 
 ## A quarter of the simulators had no image
 
 On real crowded machines the windows of flow control collapsed, and siblings gave up waiting for their reference. [Both are mended](../full-size-runs.md#where-a-restores-time-goes). A restore still waits for a core for most of its time.
+
+[The last runs](../full-size-runs.md#the-last-runs) still stalled simulators for up to 36 s on 128 nodes, and 61 s on 2,000.

@@ -272,6 +272,48 @@ def test_a_first_snapshot_in_a_long_call_is_a_delta_from_a_siblings_image(testbe
     assert 0 < float(mark.read_text()) < 0.2
 
 
+def test_a_snapshot_that_falls_due_while_the_last_is_written_leaves_the_chain_whole(testbed, tmp_path):
+    class World:
+        def play(self, mark, end):
+            sign(tmp_path)
+            os.environ.update(NOT_YET["env_vars"])
+            state = sys.modules["upwell._core.process"]
+            own = state.process.actor._stage.snapshots
+            prepare, finish = own._prepare_delta, writing.Writing.finish
+
+            def prepare_slowly(**options):  # As on a crowded node.
+                is_ready = prepare(**options)
+                own._await_writer()
+                return is_ready
+
+            def finish_slowly(*args, **options):
+                time.sleep(0.5)
+                return finish(*args, **options)
+
+            own._prepare_delta, writing.Writing.finish = prepare_slowly, finish_slowly
+            for reminders in 1, 1, 2:
+                for _ in range(reminders):
+                    own._interrupt(state.thread.run)
+                with upwell.unrecorded():
+                    own._await_writer()
+            with upwell.unrecorded():
+                mark.write_text(str(len(own._writing._deltas.kept)))
+            while not end.exists():
+                time.sleep(0.02)
+            return "done"
+
+    node, mark, end = testbed.cluster.other_node()["id"], tmp_path / "mark", tmp_path / "end"
+    world = upwell.remote(num_cpus=0, checkpoint="snapshot", runtime_env=NOT_YET, **on_node(node, soft=True))(World)
+    actor = world.remote()
+    playing = actor.play.remote(mark, end)
+    until(lambda: mark.exists() and mark.read_text())
+    deltas = int(mark.read_text())
+    testbed.kill_node(node)
+    end.touch()
+    assert upwell.get(playing, timeout=20) == "done"
+    assert (beginnings(tmp_path), deltas) == (1, 2)
+
+
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
     @upwell.remote(num_cpus=0, max_concurrency=2)
     class Racer:
