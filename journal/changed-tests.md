@@ -366,6 +366,8 @@ The task then ends rightly, with no error, or the child gets `SessionLost` in th
 
 Those cases now kill up to five parents, until one is refused. Each kill must leave exactly one call, and one must bring the same error as before. The other cases still have one kill.
 
+At first the child also swallowed `SessionLost`, which a reading found looser. It no longer does, so a snapshot in the middle of its call can still fail the test. That symptom has a program of its own, `restored_child_loses_its_session.py`.
+
 ## A commit in doubt
 
 `test_rows_with_drawn_keys_are_added_once[Plain-wal-commit]` expects an error because the WAL has gone. It left that to its own connection being the last to close. Once, at a load of 83, the WAL stayed. Its frames showed the commit, and the call went on rightly, with each row there once.
@@ -385,7 +387,7 @@ The other suspect was the 10 s that an evicted task has to return in. Twelve tas
 | `hot_loop_loses_its_machine.py` waits for its kill | Yes | A task that had finished left nothing to check |
 | `test_one_that_always_crashes_still_fails` | Stricter | It gains a case |
 | The commit in doubt, and the licences | Yes | Each only makes sure of its starting point |
-| The kill beside a child | **Looser in one point** | Each kill still demands exactly one call. But the child now swallows `SessionLost`, which C1708 admits |
+| The kill beside a child | **Looser in one point**, and since put right | Each kill still demands exactly one call. But the child now swallows `SessionLost`, which C1708 admits |
 | `small_values_kill_a_node_in_tmpfs.py` | **Looser** | A slow release of room is now an expected failure (M6801). A death or a loss still fails it |
 
 ## A second stop with nothing left

@@ -1,7 +1,6 @@
 """A worker's child that uses the cluster never makes a call twice."""
 
 import asyncio
-import contextlib
 import functools
 import multiprocessing
 import os
@@ -15,7 +14,7 @@ import pytest
 
 import upwell
 from support import until
-from upwell.exceptions import NondeterminismError, SessionLost
+from upwell.exceptions import NondeterminismError
 
 
 @upwell.remote(num_cpus=0)
@@ -32,8 +31,7 @@ def act(name, folder, manner):
         (folder / "begun").touch()
     counter = upwell.get_actor(name)
     if manner != "no call":
-        with contextlib.suppress(SessionLost):  # It has come back from a snapshot in the middle of its call.
-            upwell.get(counter.add.remote(1))
+        upwell.get(counter.add.remote(1))
     os.kill(int((folder / "listener").read_text()), signal.SIGUSR1)
     until((folder / "go").exists)
 
