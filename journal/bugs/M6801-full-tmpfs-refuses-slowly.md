@@ -10,6 +10,8 @@ When it falls again a few puts are served. That ends the session's shortage, so 
 **Wrong guess.** That the program's thread filled the room again. With that stopped at the drop, one run of three still took 53 s.
 
 **Not tried.** To keep the time of a shortage until the session's backlog is empty would refuse the rest of a batch at once. But a stream that never pauses, and drops refs as it goes, would then never wait for a compaction.
-To serve releases ahead of waiting puts looks better.
+
+**Tried, and not merged.** [To apply a driver's releases ahead of its waiting puts](../patches/releases-ahead-of-waiting-puts.diff) brought room after 1 to 5 s, in six runs of six at a load of about 70. The batch is still refused slowly.
+It breaks the rule that a session's requests are served in order, on which a resend after a failover rests, and a mistake there would free a value that is in use. It needs the simulator's sweep, and has had no other test.
 
 **Test.** The same program. Only this wait is expected of it. A dead node or a wrong value still fails it.
