@@ -42,6 +42,23 @@ B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you): every 
 | `235b897c` | Its newer form | 9214 | 392 subjects, of which 5 ran ahead | Held |
 | `235b897c` | [Real power cuts](#real-power-cuts), for 120 s | 9221 | 17 blackouts and 3,971 checks. All 54 canaries were lost | Held |
 
+**After the fix of B6800** the default mode and the observer were run again, on `985d7e21`. The fix of B6200 came later, and has had neither.
+
+| Check | Seed | Size | Verdict |
+|---|---|---|---|
+| The default mode | 9301 | 9,789 requests and 76 faults on 6 nodes. Nothing was forgiven | 67 held. **B3, D10, D28 and E2** by one script, and **G5** once |
+| The observer | 9311 | 369 subjects, of which 13 ran ahead | **Leaked** once: B6704 |
+| Only scripts that print their own draws, through six power cuts | 9312 | 18 subjects | Held, which does not clear B6704 |
+
+**B6704 is open, and its cause is unknown.** A submitted script printed three times of day, each with a token from `secrets`, and `upwell submit --wait` showed them.
+Every node lost power 1.1 s later, with the disk of the files. The script was recovered on another node, printed three others in their place, and returned those. No warning was about that.
+Nothing ties it to B6800's fix. The observer's own list calls it known, by a bug of 0.2.0 that has been fixed.
+
+**Neither breach of seed 9301 is traced.** B9 held in that run.
+
+- A script that draws natively had made all its eight calls and writes, once each. Amid kills of workers and a frozen node it was run again, and failed with `NondeterminismError` at its first call. That is loud, and its file was right. It is listed under B6704, though it may have another cause.
+- Just after every node had been killed, a parked job wrote one step with a time 1.3 s into the urgent job's run. It lost and repeated nothing.
+
 **Not shown.**
 
 - B10 is not met: with no faults the p99 of the overhead was 32 to 77 ms, on that crowded machine.

@@ -387,7 +387,9 @@ The other suspect was the 10 s that an evicted task has to return in. Twelve tas
 | `hot_loop_loses_its_machine.py` waits for its kill | Yes | A task that had finished left nothing to check |
 | `test_one_that_always_crashes_still_fails` | Stricter | It gains a case |
 | The commit in doubt, and the licences | Yes | Each only makes sure of its starting point |
-| The kill beside a child | **Looser in one point**, and since put right | Each kill still demands exactly one call. But the child now swallows `SessionLost`, which C1708 admits |
+| The kill beside a child | **Looser in one point**, and since put right | Each kill still demands exactly one call. For a while the child swallowed `SessionLost`, which now has a program of its own |
+| `test_full_disk.py` | Yes | It waits for the words that it had demanded at once |
+| `stop_misses_a_waiting_shard.py` | Wider by one outcome | It also takes status 1, if the command says that the job was stopped and nothing is left |
 | `small_values_kill_a_node_in_tmpfs.py` | **Looser** | A slow release of room is now an expected failure (M6801). A death or a loss still fails it |
 
 ## A second stop with nothing left
