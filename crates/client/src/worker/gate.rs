@@ -108,6 +108,10 @@ impl<'a> Gate<'a> {
         let exchange = &self.0.submitter.exchange;
         let mut state = exchange.open()?;
         if is_thorough {
+            // An image takes such inputs into the log. They may then be shown, so the chain must not draw them again.
+            if state.session.is_covered() && crate::worker::lead::has_news(&state, true) {
+                state.session.want_output_snapshot();
+            }
             state.session.ask_for_output_snapshot();
         }
         drop(state);

@@ -39,7 +39,7 @@ fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Ite
 }
 
 /// The same, or among an actor's turns.
-fn has_news(state: &State, with_native_clocks: bool) -> bool {
+pub(crate) fn has_news(state: &State, with_native_clocks: bool) -> bool {
     steps_with_news(state, with_native_clocks).next().is_some()
         || state.session.has_unsent_turns()
         || OwnInputLog::with_news(with_native_clocks).is_some()
