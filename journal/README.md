@@ -689,6 +689,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [B6700](bugs/B6700-seeded-stream-shows-a-lost-draw.md): a recovery took back a number that a global generator had drawn, and a print or a send had shown.
 - [B6702](bugs/B6702-background-shows-a-lost-draw.md): native code showed what an actor's background had drawn, ahead of its save.
 - [B6703](bugs/B6703-background-never-turns-to-its-reserve.md): a file kept one native draw of an actor's own thread, and the actor had another.
+- [B6704](bugs/B6704-image-lets-out-inputs-that-the-chain-lacks.md): a savepoint let out printed draws that a recovery then took back.
 
 ### replay
 

@@ -50,7 +50,7 @@ B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you): every 
 | The observer | 9311 | 369 subjects, of which 13 ran ahead | **Leaked** once: B6704 |
 | Only scripts that print their own draws, through six power cuts | 9312 | 18 subjects | Held, which does not clear B6704 |
 
-**B6704 is open, and its cause is unknown.** A submitted script printed three times of day, each with a token from `secrets`, and `upwell submit --wait` showed them.
+**[B6704](bugs/B6704-image-lets-out-inputs-that-the-chain-lacks.md) has since been traced.** A submitted script printed three times of day, each with a token from `secrets`, and `upwell submit --wait` showed them.
 Every node lost power 0.4 to 1.1 s later, with the disk of the files. The durability was the default. The script was recovered on another node, printed three others in their place, and returned those. No warning was about that.
 Nothing ties it to B6800's fix. The observer's own list calls it known, by a bug of 0.2.0 that has been fixed.
 

@@ -1,0 +1,19 @@
+# B6704: a savepoint let out draws that the last output snapshot lacked
+
+**Found by** [the last promise check](../audits.md), once. A submitted script printed three draws, every node lost power, and the recovery printed and returned three others.
+
+**Cause.** Once a script has drawn natively and printed, its outputs wait for output snapshots. Ahead of an image the worker took one only if something was held. Inputs that were still in the worker's own log did not count.
+The image's beginning then took those inputs into the shard's log, with the prints that waited behind them. Until the image was kept, a recovery went on from the older output snapshot, and drew again.
+
+**Fix.** With unsent inputs, an output snapshot is taken ahead of the image (`Gate::settle`). That costs one more delta for each savepoint of such work, and was not timed.
+
+**Test.** `tests/recovery/test_scripts_prints.py`. Its native cases showed two values for one draw in one run of two before the fix, and in none of eleven after it.
+That this was the check's own failure is inferred: it has the same signs, but its record does not say whether a savepoint was under way.
+
+**Wrong guesses.** That prints wait for a weaker mark of the log, which is so only with `memory` durability. That a replay discarded its inputs' tail.
+
+**Left.**
+
+- By reading, another thread may draw between that output snapshot and the image, and show the draw before the image is kept.
+- The same check had a script with native draws raise `NondeterminismError` in its recovery. That is not traced.
+- The test first had four kills, and its native cases then often ended with status 1, before the fix and after it. That fits the limit on deaths with no call or savepoint between them, but the message was not read. It has three.
