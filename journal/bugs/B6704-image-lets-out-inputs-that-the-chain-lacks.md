@@ -7,7 +7,7 @@ The image's beginning then took those inputs into the shard's log, with the prin
 
 **Fix.** With unsent inputs, an output snapshot is taken ahead of the image (`Gate::settle`). That costs one more delta for each savepoint of such work, and was not timed.
 
-**Test.** `tests/recovery/test_scripts_prints.py`. Its native cases showed two values for one draw in one run of two before the fix, and in none of eleven after it.
+**Test.** `tests/recovery/test_scripts_prints.py`. Its native cases showed two values for one draw in one run of two before the fix, and in none of nine after it.
 That this was the check's own failure is inferred: it has the same signs, but its record does not say whether a savepoint was under way.
 
 **Wrong guesses.** That prints wait for a weaker mark of the log, which is so only with `memory` durability. That a replay discarded its inputs' tail.
