@@ -109,7 +109,7 @@ impl<'a> Gate<'a> {
         let mut state = exchange.open()?;
         if is_thorough {
             // An image takes such inputs into the log. They may then be shown, so the chain must not draw them again.
-            if state.session.is_covered() && crate::worker::lead::has_news(&state, true) {
+            if state.session.is_gated() && crate::worker::lead::has_news(&state, true) {
                 state.session.want_output_snapshot();
             }
             state.session.ask_for_output_snapshot();
