@@ -42,7 +42,7 @@ B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you): every 
 | `235b897c` | Its newer form | 9214 | 392 subjects, of which 5 ran ahead | Held |
 | `235b897c` | [Real power cuts](#real-power-cuts), for 120 s | 9221 | 17 blackouts and 3,971 checks. All 54 canaries were lost | Held |
 
-**After the fix of B6800** the default mode and the observer were run again, on `985d7e21`. The fix of B6200 came later, and has had neither.
+**After the fix of B6800** the default mode and the observer were run again, on `985d7e21`. The fix of B6200 came later.
 
 | Check | Seed | Size | Verdict |
 |---|---|---|---|
@@ -53,6 +53,13 @@ B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you): every 
 **[B6704](bugs/B6704-image-lets-out-inputs-that-the-chain-lacks.md) has since been traced.** A submitted script printed three times of day, each with a token from `secrets`, and `upwell submit --wait` showed them.
 Every node lost power 0.4 to 1.1 s later, with the disk of the files. The durability was the default. The script was recovered on another node, printed three others in their place, and returned those. No warning was about that.
 Nothing ties it to B6800's fix. The observer's own list calls it known, by a bug of 0.2.0 that has been fixed.
+
+**After the fixes of B6200 and B6704,** someone else ran these. One condition in the second fix was widened afterwards.
+
+| Check | Seed | Size | Verdict |
+|---|---|---|---|
+| The observer | 9311; 9411 | 369 subjects each | Held |
+| The default mode, for 270 s. It was **stopped in its third round,** and the first two were checked | 9401 | 4,998 requests and 33 faults | 63 held. **B9:** with a node down after a blackout, four clients stood still for 42 s. That resembles S1609, but was not traced |
 
 **Neither breach of seed 9301 is traced.** B9 held in that run.
 

@@ -12,8 +12,11 @@ That this was the check's own failure is inferred: it has the same signs, but it
 
 **Wrong guesses.** That prints wait for a weaker mark of the log, which is so only with `memory` durability. That a replay discarded its inputs' tail.
 
+**A second reading** ran 18 other scripts through kills, and no draw changed. It saw that the fix missed a chain whose first snapshot still awaited its verdict. That is mended, with no test of its own.
+
 **Left.**
 
-- By reading, another thread may draw between that output snapshot and the image, and show the draw before the image is kept.
+- By reading, another thread may draw between that output snapshot and the image, and show the draw before the image is kept. So may any, if that output snapshot is declined. Neither was reproduced, and no fix was tried.
+- With too little memory for a snapshot, the wait ahead of an image may last a minute.
 - The same check had a script with native draws raise `NondeterminismError` in its recovery. That is not traced.
 - The test first had four kills, and its native cases then often ended with status 1, before the fix and after it. That fits the limit on deaths with no call or savepoint between them, but the message was not read. It has three.
