@@ -36,7 +36,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **Speed.** [One death, here and on Ray](one-death.md) · [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
 [a save](cost-of-a-save.md) · [what a step costs its workers](a-steps-way.md) · [appends without Python](appends-without-python.md) · [what is left in workers](what-is-left-in-workers.md) · [round trips](round-trips.md) · [blobs with their records](attachments.md) · [large values](large-values.md) · [cheap inputs](cheap-inputs.md) · [when to flush](one-flush-deadline.md) ·
-[a busy node](a-busy-node.md) · [the guided build](guided-build.md) · [the main job in turn](main-job-in-turn.md) · [its slowest calls](the-slowest-calls.md) · [blobs' files](reusing-blob-files.md) ·
+[a busy node](a-busy-node.md) · [the guided build](guided-build.md) · [the main job in turn](main-job-in-turn.md) · [at the freeze](main-job-at-the-freeze.md) · [its slowest calls](the-slowest-calls.md) · [blobs' files](reusing-blob-files.md) ·
 [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
 [threads for sockets](io-threads.md) · [placing wake-ups](placing-wake-ups.md) · [actors keep their cores](actors-keep-their-cores.md) · [handing results over](handing-results-over.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
