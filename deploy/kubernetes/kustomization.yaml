@@ -9,4 +9,4 @@ configMapGenerator:
 images:
   - name: upwell
     newName: upwell # Where you pushed your image.
-    newTag: 0.3.0
+    newTag: 0.4.0

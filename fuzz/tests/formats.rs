@@ -20,7 +20,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/protocol/formats.golden");
 
 /// Each version that has been released, and a hash of its lines' bytes.
-const RELEASED: [(u32, u64); 3] = [(35, 650943040602241207), (36, 9240088747452874188), (37, 1402722348908806564)];
+const RELEASED: [(u32, u64); 4] =
+    [(35, 650943040602241207), (36, 9240088747452874188), (37, 1402722348908806564), (38, 14682200155540525747)];
 
 /// Every type that is encoded by itself is here, since bytes inside another are opaque to it.
 const ROOTS: [Root; 13] = [

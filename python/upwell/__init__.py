@@ -31,7 +31,7 @@ from upwell._native import ObjectRef
 from upwell.actor import get_actor, kill, method
 from upwell.runtime_context import get_gpu_ids, get_runtime_context
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 
 ObjectID = ObjectRef
 

@@ -8,7 +8,7 @@ use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// What this release writes. It rises once between two releases, however much is added meanwhile.
-pub const FORMAT_VERSION: u32 = 38;
+pub const FORMAT_VERSION: u32 = 39;
 /// That of the first release. All that has been written since is read for good.
 pub const FIRST_FORMAT_VERSION: u32 = 35;
 pub const READABLE_VERSIONS: RangeInclusive<u32> = FIRST_FORMAT_VERSION..=FORMAT_VERSION;
