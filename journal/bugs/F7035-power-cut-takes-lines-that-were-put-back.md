@@ -1,0 +1,9 @@
+# F7035: power cut takes lines that were put back
+
+**Found by** a tester of 0.3.0. LOST data, in silence. Two ordinary faults: a machine dies, and the next one loses power within about 30 s. An actor has appended 50 lines to a local log, and is recovered on another machine, which puts them back and answers a call. Power fails there. After the next recovery the log is empty, and the actor reads that. Right: all 50 lines. B5950's page admits the hole ("Not tried"). The known issues do not list it. The control kills the second machine's processes, and leaves its disk alone.
+
+**Cause, from reading.** `append_again` (_worker/replay/logs.py:181) does not sync. The attribute that says how much the file has been given (logs.py:249) reaches the disk with ext4's journal, and the bytes only later. So the next replay adds nothing.
+
+**Fix.** None yet. The tester proposed: sync the file ahead of that attribute's last value, or compare the attribute with the file's size.
+
+**Test.** `tests/bugs/appends/power_cut_takes_lines_that_were_put_back.py`.

@@ -1,0 +1,9 @@
+# G7141: pythonpath hides a pinned package
+
+**Found by** a tester of 0.3.0. The nodes were started after `module load`, which puts a site's packages on `PYTHONPATH`. A job pins a newer version of one of them. No fault. Seen: 1.0, though 2.0 was pinned and installed. So it is if only the submitter's shell has that `PYTHONPATH`. Right: 2.0, or a warning. The control has no `PYTHONPATH`.
+
+**Cause, from reading.** The environment is an ordinary virtual one (`_worker/startup/interpreters.py:193`), which Python searches after `PYTHONPATH`, and `run/surroundings.py:110` puts the driver's path ahead of it.
+
+**Fix.** None yet. The tester proposed: put its folder first, after the `working_dir` and `py_modules`.
+
+**Test.** `tests/bugs/packages/pythonpath_hides_a_pinned_package.py`.

@@ -1,0 +1,9 @@
+# G7143: projects uv settings change pip
+
+**Found by** a tester of 0.3.0. A job has `--pip` and a `working_dir`, whose `pyproject.toml` has a `[tool.uv]` table for its authors' own use. No fault. Seen: `override-dependencies` gives 1.0 for `legs==2.0`. With `required-version = "==0.8.4"` there the job is refused. Right: 2.0, as pip installs. The control has no such table.
+
+**Cause, from reading.** `_installer/drafts.py:112` runs uv in the job's folder without `--no-config`.
+
+**Fix.** None yet. The tester proposed: give it that when the installer is `pip`.
+
+**Test.** `tests/bugs/packages/projects_uv_settings_change_pip.py`.

@@ -1,0 +1,9 @@
+# O7060: old tmpdirs files are not put back
+
+**Found by** a tester of 0.3.0. As `resumed_job_dies_of_its_old_tmpdir`, but the script keeps a table in a `TemporaryDirectory`, and is replayed. The second job has the same machine and another `TMPDIR`. It takes one ordinary fault, the end of an allocation. Seen: `FileNotFoundError` for the table. The job has failed, and its data is removed. A `NamedTemporaryFile` that was open fails as it is closed. Right: "done 1 2 3". In the control both jobs have one `TMPDIR`, which is emptied between them.
+
+**Cause, from reading.** `_worker/replay/disks.py:176` counts only the present `TMPDIR` as temporary, so the file passes for one that somebody has removed.
+
+**Fix.** None yet. The tester proposed: record which temporary folder a file was made in, and treat one that has gone as emptied.
+
+**Test.** `tests/bugs/deployment/old_tmpdirs_files_are_not_put_back.py`.
