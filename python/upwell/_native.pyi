@@ -1486,10 +1486,13 @@ class Recorder:
 
 @final
 class ClockReader:
-    """`classify` gives a calling frame's site, or None for the real time."""
+    """`classify` gives a calling frame's site, or else None for the real time, or 0 if that is for a timeout."""
 
     def __new__(cls, clock: int, is_in_ns: bool, classify: Callable[[Any], int | None]) -> ClockReader: ...
     def __call__(self) -> Any: ...
+    @staticmethod
+    def watch_timeouts(listener: Callable[[], None]) -> None:
+        """The first listener is called ahead of each such reading."""
     def at(self, site: int) -> Any: ...
 
 @final
@@ -1713,6 +1716,9 @@ def watch_cache_fills(listener: Callable[[Any, Any, bool], object]) -> None:
 def hash_none_by_constant() -> None: ...
 def find_objects(is_wanted: Callable[[type], bool]) -> list[Any]:
     """All that anything leads to, and whose classes are wanted."""
+
+def hash_by_number(object: object) -> int:
+    """What the hash of a plain object would be, had its class not been given a `__hash__` of its own."""
 
 def number_plain_objects(older: list[Any]) -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""

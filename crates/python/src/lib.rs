@@ -53,8 +53,8 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError, exit_as_c_does, memory_file, run_c_exit_handlers},
         inputs::{
             ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, Sites, StepInputStream,
-            Variables, append_runs::AppendRun, continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
-            watch_cache_fills,
+            Variables, append_runs::AppendRun, continue_cpu_clocks, hash_by_number, hash_none_by_constant,
+            number_plain_objects, watch_cache_fills,
         },
         nondeterminism::{Nondeterminism, races::Races},
         preemption::{die_with_children, trap_warnings},

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, thread};
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client as client;
@@ -34,13 +35,21 @@ impl TaskContext {
     }
 
     fn on_cancel(&self, listener: Py<PyAny>) -> PyResult<()> {
-        let listener = Arc::new(listener);
-        // The interpreter's lock must not be awaited under the session's.
+        let (listener, untold) = (Arc::new(listener), Arc::new(Mutex::new(Vec::<TaskId>::new())));
+        // The interpreter's lock must not be awaited under the session's. One thread tells of all that have come by the
+        // time that it has that lock.
         let tell = move |step: TaskId| {
-            let listener = listener.clone();
-            let call =
-                move |py: Python| _ = listener.call1(py, (id_bytes(py, step.result(0)),)).map_err(|it| it.print(py));
-            _ = thread::Builder::new().name("upwell-cancel".into()).spawn(|| Python::try_attach(call));
+            let (listener, batch, mut untold) = (listener.clone(), untold.clone(), untold.lock());
+            let call = move |py: Python| {
+                let steps = std::mem::take(&mut *batch.lock());
+                for step in steps {
+                    _ = listener.call1(py, (id_bytes(py, step.result(0)),)).map_err(|it| it.print(py));
+                }
+            };
+            let teller = thread::Builder::new().name("upwell-cancel".into());
+            if !untold.is_empty() || teller.spawn(|| Python::try_attach(call)).is_ok() {
+                untold.push(step);
+            }
         };
         self.client().on_cancel(tell).or_raise()
     }

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
+from upwell._core import upcalls
 from upwell._core.errors import value_of
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
@@ -158,6 +159,8 @@ class _Resolver:
     def begin(
         self, ref: ObjectRef[Any], convert: Callable[[Incoming], Any], *, is_loops: bool = False, kind: type = Future
     ) -> Future[Any]:
+        if convert is not _as_it_is:  # Even if the turns have yet to begin.
+            upcalls.note_escape("the future of a ref is settled outside the turns")
         future: Future[Any] = kind()
         future._condition = SureCondition()
         vars(future)["upwell_source"] = _Source(future, convert, ref)

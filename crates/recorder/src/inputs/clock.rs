@@ -1,5 +1,7 @@
 //! `time.time` and its kin, for a worker. Busy loops call them millions of times a second, so they are not Python.
 
+use std::sync::OnceLock;
+
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::{Clock, Site};
@@ -11,16 +13,23 @@ use crate::vectorcall::{Arguments, Callee, Slot};
 /// What a call at one place in the code is given.
 #[derive(Clone, Copy)]
 enum Treatment {
-    /// The present, unrecorded, since it goes into a timeout.
+    /// The present, unrecorded.
     Real,
+    /// The same, since it goes into one of the standard library's timeouts.
+    Timeout,
     Recorded(Site),
 }
+
+/// What `classify` gives for a timeout.
+const TIMEOUT: u64 = 0;
+
+static ON_TIMEOUT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 #[pyclass(frozen, dict, module = "upwell._native")]
 pub struct ClockReader {
     clock: Clock,
     is_in_ns: bool,
-    /// Takes a frame. Returns its site or None.
+    /// Takes a frame. Returns its site, [`TIMEOUT`] or None.
     classify: Py<PyAny>,
     callers: Places<Treatment, 1>,
     slot: Slot,
@@ -48,7 +57,11 @@ impl ClockReader {
         };
         let classify = || {
             let site: Option<u64> = self.classify.bind(py).call1((frame,))?.extract()?;
-            Ok(site.map_or(Treatment::Real, |site| Treatment::Recorded(Site(site))))
+            Ok(match site {
+                None => Treatment::Real,
+                Some(TIMEOUT) => Treatment::Timeout,
+                Some(site) => Treatment::Recorded(Site(site)),
+            })
         };
         self.callers.with(&frame, 1, classify, |treatment| *treatment)
     }
@@ -77,8 +90,17 @@ impl ClockReader {
         let Some(recorder) = recorder() else { return self.in_units(py, self.clock.real_ns()) };
         match self.treatment(py)? {
             Treatment::Real => self.in_units(py, self.clock.real_ns()),
+            Treatment::Timeout => {
+                ON_TIMEOUT.get().map(|listener| listener.call0(py)).transpose()?;
+                self.in_units(py, self.clock.real_ns())
+            }
             Treatment::Recorded(site) => self.in_units(py, recorder.read_clock(site, self.clock)),
         }
+    }
+
+    #[staticmethod]
+    fn watch_timeouts(listener: Py<PyAny>) {
+        ON_TIMEOUT.get_or_init(|| listener);
     }
 
     /// For a shim that has found the site itself.

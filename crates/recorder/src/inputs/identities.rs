@@ -147,7 +147,7 @@ fn keep_number(block: usize, number: isize) -> isize {
 }
 
 unsafe extern "C" fn hash(object: *mut ffi::PyObject) -> isize {
-    // SAFETY: as above. A class's name is a C string.
+    // SAFETY: as above.
     unsafe {
         let (block, class, by_address) =
             (block_of(object), ffi::Py_TYPE(object), (originals().hash_by_address)(object));
@@ -158,12 +158,28 @@ unsafe extern "C" fn hash(object: *mut ffi::PyObject) -> isize {
         if let Some(number) = known_number(block) {
             return number;
         }
-        if originals().older.contains(&(object as usize)) || !is_hashed_by(class, hash) {
+        if is_hashed_by(class, hash) { give_number(object) } else { by_address }
+    }
+}
+
+/// For an object that has none.
+unsafe fn give_number(object: *mut ffi::PyObject) -> isize {
+    // SAFETY: as above. A class's name is a C string.
+    unsafe {
+        let by_address = (originals().hash_by_address)(object);
+        if originals().older.contains(&(object as usize)) {
             return by_address;
         }
-        let number = next_number(Python::assume_attached(), CStr::from_ptr((*class).tp_name));
-        keep_number(block, number.unwrap_or(by_address))
+        let number = next_number(Python::assume_attached(), CStr::from_ptr((*ffi::Py_TYPE(object)).tp_name));
+        keep_number(block_of(object), number.unwrap_or(by_address))
     }
+}
+
+/// What the hash of a plain object would be, had its class not been given a `__hash__` of its own.
+#[pyfunction]
+pub fn hash_by_number(object: &Bound<PyAny>) -> isize {
+    // SAFETY: the object is alive, and the interpreter's lock is held.
+    unsafe { known_number(block_of(object.as_ptr())).unwrap_or_else(|| give_number(object.as_ptr())) }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -30,7 +30,7 @@ pub use self::cache_fills::watch_cache_fills;
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub(crate) use self::identities::hashing_of;
-pub use self::identities::{Hashing, hash_none_by_constant, number_plain_objects};
+pub use self::identities::{Hashing, hash_by_number, hash_none_by_constant, number_plain_objects};
 pub use self::lasting_ids::LastingIds;
 pub use self::lock_order::LockOrder;
 pub use self::places::Sites;

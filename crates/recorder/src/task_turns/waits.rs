@@ -153,6 +153,10 @@ impl WaitMethod {
                 outcome = kind.take_within(&thing, Some(slice));
                 IS_IN_REAL_WAIT.set(was_in_wait);
                 left = left.map(|it| it - slice);
+                // A signal that came as the slice ended, or while the thread awaited the interpreter, interrupted nothing.
+                if kind.is_refusal(py, &outcome) {
+                    py.check_signals()?;
+                }
             }
         }
         outcome

@@ -15,17 +15,20 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, _base
+from types import FrameType, SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.recording import after_pause, pause
-from upwell._worker.concurrency import own_loops, requests
+from upwell._native import hash_by_number
+from upwell._worker.concurrency import own_loops, requests, strangers
 from upwell._worker.effects import clocks
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.user_code import users_request
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
+    from upwell._worker.concurrency.logical_threads import LogicalThread
     from upwell._worker.concurrency.turns import Turns
 
 
@@ -36,7 +39,8 @@ def intercept(turns: Turns) -> None:
     _intercept_simple_queues(turns)
     _intercept_threads()
     _order_futures()
-    threading._time = queue.time = _timeout_clock  # type: ignore[attr-defined]
+    clocks.watch_timeouts()
+    _keep_time()
     clocks.sleep_instead = _sleep
     after_pause.append(_end_pause)
     requests.intercept()
@@ -47,10 +51,24 @@ def _replace(kind: type, **methods: Any) -> None:
     set_attributes(kind, methods)
 
 
+def _point_of(thing: object, logical_thread: LogicalThread | None, asker: FrameType | None) -> FrameType | bool:
+    """The user's request, if this use of a lock or a queue is a synchronisation point."""
+    if logical_thread is None:
+        strangers.note_use_by_stranger(thing)
+    elif not logical_thread.is_pinned:
+        if request := users_request(asker):
+            strangers.note_use_in_turn(thing)
+            return request
+        strangers.note_use_by_library(thing, asker)
+    return False
+
+
 def _telling(turns: Turns, free: Callable[..., Any]) -> Callable[..., Any]:
     waiters = turns.waiters
 
     def free_and_tell(thing: Any, *args: Any) -> Any:
+        if here.logical_thread is None:
+            strangers.note_use_by_stranger(thing)
         result = free(thing, *args)
         if id(thing) in waiters:
             turns.wake_waiter(thing)
@@ -64,7 +82,7 @@ def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> 
 
     def acquire(lock: Any, blocking: bool = True, timeout: float = -1) -> bool:
         logical_thread = here.logical_thread
-        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
+        if not (request := _point_of(lock, logical_thread, sys._getframe().f_back)) or not logical_thread:
             return take(lock, blocking, timeout)  # type: ignore[no-any-return]
         logical_thread.reach(request, may_yield=True)
         try:
@@ -90,7 +108,7 @@ def _intercept_conditions(turns: Turns) -> None:
 
     def acquire_restore(lock: Any, state: tuple[int, int]) -> None:
         logical_thread = here.logical_thread
-        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
+        if not (request := _point_of(lock, logical_thread, sys._getframe().f_back)) or not logical_thread:
             return restore(lock, state)  # type: ignore[no-any-return]
         logical_thread.reach(request)
         logical_thread.wait(
@@ -117,7 +135,7 @@ def _intercept_simple_queues(turns: Turns) -> None:
 
     def get(items: Any, block: bool = True, timeout: float | None = None) -> Any:
         logical_thread = here.logical_thread
-        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
+        if not (request := _point_of(items, logical_thread, sys._getframe().f_back)) or not logical_thread:
             return take(items, block, timeout)
         logical_thread.reach(request, may_yield=True)
         try:
@@ -128,13 +146,9 @@ def _intercept_simple_queues(turns: Turns) -> None:
 
     def put(items: Any, item: Any, block: bool = True, timeout: float | None = None) -> None:
         logical_thread = here.logical_thread
+        request = _point_of(items, logical_thread, sys._getframe().f_back)
         # The garbage collector puts None in an executor's queue, at no fixed point.
-        if (
-            item is None
-            or logical_thread is None
-            or logical_thread.is_pinned
-            or not (request := users_request(sys._getframe(1)))
-        ):
+        if item is None or not request or not logical_thread:
             return give(items, item)  # type: ignore[no-any-return]
         logical_thread.reach(request)
         give(items, item)
@@ -166,7 +180,10 @@ def _intercept_threads() -> None:
 
 
 def _order_futures() -> None:
-    """`as_completed` and `wait` keep futures in sets, whose order would otherwise follow their addresses."""
+    """`as_completed` and `wait` keep futures in sets. The user's own keep their places there through a pickle.
+
+    Any other is hashed as a plain object is, and as it may have been already.
+    """
     initialise = Future.__init__
 
     def number(future: Any) -> None:
@@ -176,16 +193,20 @@ def _order_futures() -> None:
 
     _base.id = hash  # type: ignore[attr-defined]  # It takes the locks of futures in that order.
     Future.__init__ = number  # type: ignore[assignment, method-assign]
-    Future.__hash__ = lambda self: vars(self).get("_upwell_hash") or id(self) >> 4  # type: ignore[method-assign]
+    Future.__hash__ = lambda self: vars(self).get("_upwell_hash") or hash_by_number(self)  # type: ignore[method-assign]
+
+
+def _keep_time() -> None:
+    threading._time = queue.time = _timeout_clock  # type: ignore[attr-defined]
+    _base.time = SimpleNamespace(monotonic=_timeout_clock)  # type: ignore[attr-defined]
 
 
 def _timeout_clock() -> float:
     logical_thread = here.logical_thread
-    return (
-        logical_thread.waited_s
-        if logical_thread and not logical_thread.is_pinned and users_request(sys._getframe(1))
-        else time.monotonic()
-    )
+    if logical_thread and not logical_thread.is_pinned and users_request(sys._getframe(1)):
+        return logical_thread.waited_s
+    clocks.note_timeout()
+    return time.monotonic()
 
 
 def _sleep(seconds: float) -> bool:

@@ -14,7 +14,7 @@ from upwell._native import TaskContext
 from upwell._remote.interface import ActorExit
 from upwell._worker.concurrency.quiescing import QuiesceTimer
 from upwell._worker.effects.files import maps
-from upwell._worker.replay import markers, open_transactions, unwinding
+from upwell._worker.replay import appends, markers, open_transactions, unwinding
 from upwell._worker.replay.spawning import here
 from upwell._worker.steps.task_context import TaskRun
 
@@ -150,6 +150,7 @@ class Overlap(abc.ABC):
         call.is_over = True
         self._quiesce_timer.end_call(call.id)
         markers.end_call(call.id)
+        appends.end_step(call.id)
         del self._open[call.id]
         unwinding.halts.pop(call.id, None)
         if self._is_awaited or self._leaving:  # To take the lock for every call would halve their rate.

@@ -118,12 +118,9 @@ class Loop(asyncio.SelectorEventLoop):
         return super().call_at(self._as_before(when), callback, *args, context=context)
 
     def _as_before(self, time: float) -> float:
-        logical_thread = self.logical_thread
-        return (
-            logical_thread.read(float(time))
-            if here.logical_thread is logical_thread and not logical_thread.resume
-            else time
-        )
+        """Any logical thread may ask."""
+        logical_thread = here.logical_thread
+        return logical_thread.read(float(time)) if logical_thread and not logical_thread.resume else time
 
     def create_future(self) -> Future:
         future, logical_thread = Future(loop=self), self.logical_thread
@@ -147,7 +144,7 @@ class Loop(asyncio.SelectorEventLoop):
     def call_soon_threadsafe(self, callback: Any, *args: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
         subject = args[0] if args and type(args[0]) is Future else getattr(callback, "__self__", None)
         logical_thread, since, name = here.logical_thread, self.logical_thread.turn_at, ("stranger", 0)
-        if type(subject) is Future:
+        if type(subject) is Future and subject.get_loop() is self:  # Each loop numbers its own.
             subject.posts += 1
             name, since = (subject.number, subject.posts), subject.made_at  # type: ignore[assignment]
         elif logical_thread is self.logical_thread:

@@ -7,17 +7,20 @@ collection is an escape.
 
 from __future__ import annotations
 
+import gc
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import ref_futures
-from upwell._core.process import process, thread
+from upwell._core.process import thread
 from upwell._core.serialization import dumps
 from upwell._native import Recorder, Session, digest
 from upwell._worker.concurrency.schedule import FINALIZED
+from upwell._worker.patching import sites
 from upwell._worker.patching.user_code import Origin, origins
 from upwell._worker.replay import escapes
 from upwell._worker.replay.contents import NO_STEP
@@ -28,11 +31,24 @@ if TYPE_CHECKING:
 
 
 _WEAK_FILES = weakref.WeakSet.add.__code__.co_filename, weakref.finalize.detach.__code__.co_filename
+_UNSEEN_CONTAINERS = (
+    (ref_futures.__name__, "pending"),
+    ("asyncio.tasks", "_all_tasks"),
+    ("asyncio.tasks", "_scheduled_tasks"),
+)
+
+
+class _Collecting(threading.local):
+    finalizer: FrameType | None = None
+    """The outermost that is running."""
+
+
+_collecting = _Collecting()
 
 
 def note_phase(phase: str, info: dict[str, int]) -> None:
     """For `gc.callbacks`."""
-    here.is_collecting = phase == "start"
+    here.is_collecting, _collecting.finalizer = phase == "start", None
     if sys.getprofile() in (None, _look_at_finalizer):
         sys.setprofile(_look_at_finalizer if here.is_collecting else None)
     elif info["collected"]:
@@ -40,21 +56,29 @@ def note_phase(phase: str, info: dict[str, int]) -> None:
 
 
 def _look_at_finalizer(frame: FrameType, event: str, _argument: object) -> None:
-    code = frame.f_code
-    if event != "call":
-        return
-    if origins[code.co_filename] is Origin.USER or code.co_name == "_asyncgen_finalizer_hook":
+    """Whatever a harmless one calls is harmless too, unless that is the user's."""
+    if event == "return" and frame is _collecting.finalizer:
+        _collecting.finalizer = None
+    elif event == "call" and origins[frame.f_code.co_filename] is Origin.USER:
         escapes.note("the collector runs its finalizers")
-    elif code.co_name == "weakref_cb" and process.actor is None:
-        escapes.note("the collector ends its executor")
-    elif code.co_filename in _WEAK_FILES and "selfref" in code.co_varnames and _may_be_users(frame):
-        escapes.note("the collector changes its weak containers")
+    elif event == "call" and _collecting.finalizer is None:
+        _collecting.finalizer = frame
+        if not _is_harmless(frame):
+            escapes.note(f"the collector runs {frame.f_code.co_name} of {frame.f_globals.get('__name__')}")
 
 
-def _may_be_users(removal: FrameType) -> bool:
-    tasks, container = sys.modules.get("asyncio.tasks"), removal.f_locals["selfref"]()
-    others = ref_futures.pending, getattr(tasks, "_all_tasks", None), getattr(tasks, "_scheduled_tasks", None)
-    return all(container is not it for it in others)
+def _is_harmless(finalizer: FrameType) -> bool:
+    """The engine's own are, and so is an object's leaving a weak container that the program does not look into.
+
+    A library's callback for each collection, as JAX has, is no finalizer.
+    """
+    code = finalizer.f_code
+    if code.co_filename in _WEAK_FILES and "selfref" in code.co_varnames:
+        container = finalizer.f_locals["selfref"]()
+        others = (getattr(sys.modules.get(module), name, None) for module, name in _UNSEEN_CONTAINERS)
+        return container is None or any(container is it for it in others)
+    is_callback = any(code is getattr(it, "__code__", None) for it in gc.callbacks)
+    return is_callback or sites.is_by(finalizer, sites.Author.ENGINE)
 
 
 def request(logical_thread: LogicalThread, name: str, make: Callable[..., Any], *args: Any) -> Any:

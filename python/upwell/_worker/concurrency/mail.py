@@ -123,7 +123,10 @@ class Mailbox(selectors.DefaultSelector):
         self.connections.end_round(is_last=timeout != 0)
         if datagrams.unanswered and not logical_thread.part.readings:
             datagrams.go_live(self.get_map())
-        if timeout != 0 and not logical_thread.part.turns and not logical_thread.part.readings:
+        is_new = not logical_thread.part.turns and not logical_thread.part.readings
+        if is_new and logical_thread.turns.script.turns:  # Its next round comes after the replay.
+            events = logical_thread.step_out(list)
+        elif is_new and timeout != 0:
             self.is_idle = True
             if not self._next_call() and not self._callbacks and not self.connections.news:
                 timeout = min(timeout or _HOLD_TICK_S, _HOLD_TICK_S) if self._is_holding else timeout

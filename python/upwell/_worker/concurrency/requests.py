@@ -12,6 +12,7 @@ import contextlib
 import gc
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
+from types import MethodDescriptorType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import ref_futures
@@ -19,26 +20,26 @@ from upwell._core.errors import is_error, value_of
 from upwell._core.recording import unrecorded
 from upwell._native import Session, TaskContext
 from upwell._worker.concurrency import finalizing
+from upwell._worker.replay import escapes
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
     from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _begin_batch, _end_batch = Session.begin_batch, Session.end_batch
+_NEED_NO_TURN = frozenset(
+    "inherit_refs close put_code lend_to_child members describe next_notices next_order finish checkpoint exit "  # noqa: SIM905
+    "name_program run_ahead flush warn_once offer_source list_warnings notify print".split()
+)
+"""These enter no history, and what they tell the program is recorded by whoever asks."""
 
 
 def intercept() -> None:
     gc.callbacks.append(finalizing.note_phase)
-    for name in ("submit", "put"):
-        _wrap(Session, name, _make)
-    for name in ("kill", "lookup", "list_names", "group_layout"):
-        _wrap(Session, name, _show)
+    for name, method in list(vars(Session).items()):
+        if isinstance(method, MethodDescriptorType) and name not in _NEED_NO_TURN:
+            _wrap(Session, name, _IN_TURNS.get(name, _escape))
     _wrap(TaskContext, "yield_item", _show)
-    _wrap(Session, "get_one", _get_one)
-    _wrap(Session, "get", _get)
-    _wrap(Session, "wait", _wait)
-    _wrap(Session, "begin_batch", _open_batch)
-    _wrap(Session, "end_batch", _close_batch)
     _wrap(ref_futures, "future_of", _relay)
 
 
@@ -57,6 +58,11 @@ def _wrap(owner: Any, name: str, in_turn: Callable[..., Any]) -> None:
             logical_thread.go_on()
 
     setattr(owner, name, request)
+
+
+def _escape(logical_thread: LogicalThread, request: Callable[..., Any], *args: Any) -> Any:
+    escapes.note(f"its turns do not hold the request {request.__name__}")
+    return request(*args)
 
 
 def _show(logical_thread: LogicalThread, request: Callable[..., Any], *args: Any) -> Any:
@@ -171,3 +177,14 @@ def _relay(logical_thread: LogicalThread, _future_of: object, ref: Any) -> Futur
         arrival = ref_futures.payload_future_of(ref)
         arrival.add_done_callback(lambda arrived: _thread.start_new_thread(settle, (arrived,)))
     return future
+
+
+_IN_TURNS: dict[str, Callable[..., Any]] = {
+    **dict.fromkeys(("submit", "put"), _make),
+    **dict.fromkeys(("kill", "lookup", "list_names", "group_layout"), _show),
+    "get_one": _get_one,
+    "get": _get,
+    "wait": _wait,
+    "begin_batch": _open_batch,
+    "end_batch": _close_batch,
+}

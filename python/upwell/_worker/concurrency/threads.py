@@ -8,10 +8,9 @@ from __future__ import annotations
 import _thread
 import collections
 import functools
-import os
+import queue
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from concurrent.futures.thread import _threads_queues
 from typing import TYPE_CHECKING, Any
 
 from upwell._remote.interface import ActorExit
@@ -26,19 +25,20 @@ if TYPE_CHECKING:
     from upwell._remote.extras import Concurrency
     from upwell._worker.concurrency.turns import Turns
 
-# Otherwise a child that a call forks tries to join its own thread as it ends, and its status is 1.
-os.register_at_fork(after_in_child=_threads_queues.clear)  # type: ignore[attr-defined]
+_Serve = Callable[[Lane], None]
 
 
 class _Pool:
+    """It has no executor, since all of those share one lock with the user's."""
+
     def __init__(self, group: str, size: int, turns: Turns) -> None:
         self._group, self._size, self._script = group, size, turns.script
         self._lock = _thread.allocate_lock()
-        self._threads: dict[int, ThreadPoolExecutor] = {}
+        self._inboxes: dict[int, queue.SimpleQueue[_Serve]] = {}
         self._loads: collections.Counter[int] = collections.Counter()
-        self._waiting: collections.deque[Callable[[Lane], None]] = collections.deque()
+        self._waiting: collections.deque[_Serve] = collections.deque()
 
-    def submit(self, step: bytes, serve: Callable[[Lane], None]) -> None:
+    def submit(self, step: bytes, serve: _Serve) -> None:
         with self._lock:
             if lane := self._script.take_lane(step):
                 self._start(lane[1], serve)
@@ -54,24 +54,25 @@ class _Pool:
             if number not in self._loads and not self._script.owed[self._group, number]:
                 self._start(number, self._waiting.popleft())
 
-    def _start(self, number: int, serve: Callable[[Lane], None]) -> None:
-        if number not in self._threads:
-            self._threads[number] = ThreadPoolExecutor(1, f"upwell-{self._group}-{number}")
+    def _start(self, number: int, serve: _Serve) -> None:
+        if number not in self._inboxes:
+            self._inboxes[number] = queue.SimpleQueue()
+            threading.Thread(target=self._work, args=[number], name=f"upwell-{self._group}-{number}_0").start()
         self._loads[number] += 1
-        self._threads[number].submit(self._work, number, [serve])
+        self._inboxes[number].put(serve)
 
-    def _work(self, number: int, next_up: list[Callable[[Lane], None]]) -> None:
-        """In a list, so that nothing holds a call's arguments once it is over."""
-        lane = self._group, number
+    def _work(self, number: int) -> None:
+        lane, inbox = (self._group, number), self._inboxes[number]
         while True:
-            next_up.pop()(lane)
+            inbox.get()(lane)  # No variable holds a call's arguments once it is over.
             with self._lock:
                 if not self._waiting or self._loads[number] > 1 or self._script.owed[lane]:
                     self._loads[number] -= 1
                     if not self._loads[number]:
                         del self._loads[number]
-                    return self._fill()
-                next_up.append(self._waiting.popleft())
+                    self._fill()
+                else:
+                    inbox.put(self._waiting.popleft())
 
 
 class Threads(Overlap):

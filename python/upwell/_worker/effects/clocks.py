@@ -17,7 +17,8 @@ from upwell._native import ClockReader, Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import locks
+from upwell._worker.replay import escapes, locks
+from upwell._worker.replay.spawning import here
 
 _CLOCKS = {
     "time": time.CLOCK_REALTIME,
@@ -31,6 +32,8 @@ _FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime"
 _FOR_THEIR_CALLERS = "/timeit.py", "/sched.py"
 """The parts of the standard library that put monotonic time in what they return."""
 _NS_PER_S = 1_000_000_000
+_TIMEOUT = 0
+"""In place of a site."""
 
 before_sleep: Callable[[], object] = bool
 sleep_instead: Callable[[float], bool] | None = None
@@ -68,9 +71,24 @@ def _replace_aliases(readers: dict[int, Any]) -> None:
 def _classify(name: str, frame: FrameType) -> int | None:
     """The standard library reads monotonic clocks for its timeouts, and those must go by the present."""
     is_for_its_caller = name in ("time", "time_ns") or frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
-    if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
+    if sites.is_by(frame, Author.ENGINE):
         return None
+    if sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller:
+        return _TIMEOUT
     return sites.at(frame, name, depth=1)
+
+
+def watch_timeouts() -> None:
+    """As threads begin to take turns. A replay skips their waits, so its timeouts would run out at other places."""
+    ClockReader.watch_timeouts(note_timeout)
+
+
+def note_timeout() -> None:
+    """For the function that is giving the present to the standard library."""
+    logical_thread = here.logical_thread
+    is_in_turn = not logical_thread.is_pinned if logical_thread else TaskTurns.are_on()
+    if is_in_turn and locks.is_programs(sys._getframe(1).f_back):
+        escapes.note("one of its timeouts goes by a clock that is not recorded")
 
 
 def _record_clock_gettime(name: str, *, is_in_ns: bool) -> None:

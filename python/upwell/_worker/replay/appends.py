@@ -28,8 +28,6 @@ if TYPE_CHECKING:
 
 _COUNT = struct.Struct("<Q")
 _MAX_STREAMS = 4096
-_MAX_STEPS = 2048
-"""So many are kept before any is looked at."""
 
 has_threads = False
 """A step of this actor has started one."""
@@ -52,13 +50,23 @@ def note_thread() -> None:
     global has_threads
     if process.actor:
         has_threads = True
-        note_step()
+        _keep_input_stream()
 
 
 def note_step() -> None:
+    """As it begins."""
+    if process.actor and not process.actor.overlap:
+        _steps.clear()
+    _keep_input_stream()
+
+
+def end_step(step: bytes) -> None:
+    """For an actor whose calls overlap."""
+    _steps.pop(step, None)
+
+
+def _keep_input_stream() -> None:
     if input_stream := Recorder.input_stream():
-        if len(_steps) >= _MAX_STEPS:
-            _each_running(lambda: None)
         _steps[input_stream.step] = input_stream
 
 

@@ -77,6 +77,7 @@ class Gatherer:
 
     def _record_timeouts(self) -> None:
         """Or else a replay's would run out after other waits."""
+        clocks.watch_timeouts()
         self._clocks = [(threading, "_time", vars(threading)["_time"]), (queue, "time", vars(queue)["time"])]
         if futures := sys.modules.get("concurrent.futures._base"):
             self._clocks.append((futures, "time", time))
