@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. ERROR in place of a result. It takes one ordinary fault: a node dies, at a moment that about one such task in twelve is open to.
 
-**Cause, from reading.** python/upwell/_worker/replay/races.py:73 puts a daemon thread on trial, and so skips `Races.note()` and `locks.follow_waits()` at its start. When the trial fails (line 158), its race so far is made up for by neither. With either call added at line 73, none of 180 tasks failed, in one run each. Why is not traced.
+**Cause.** A task's writes are compared with the first run's only once it has raced. A daemon thread counted only after it had failed its trial as a waiter and had been seen to run, which depends on timing. So a replay began to compare at another write than the first run had, and took one write's checksum for another's.
 
-**Fix.** None yet. The tester proposed: have a failed trial count as a race from the thread's start. Adding either call as it is would cost the main job's waiters their exemption.
+**Fix.** A task counts as one that may race from the moment at which it starts a daemon thread, so every run compares the same writes. That brings no output snapshots by itself, and a waiter that writes no file costs what it did.
 
 **Test.** `tests/bugs/concurrency/daemon_threads_writes_are_taken_for_a_divergence.py`.

@@ -1,4 +1,4 @@
-# Bug M7107: open.
+# Bug M7107: fixed.
 """A broken promise, with no fault: once an actor has started a thread, each call costs more than the last. The
 actor's constructor starts one thread, and joins it. Its method is empty. The first 2,000 calls take tens of
 microseconds each. After 12,000 each takes about 5 ms, and that goes on rising by about 0.45 µs with every call. An

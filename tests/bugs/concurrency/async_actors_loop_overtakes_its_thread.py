@@ -1,4 +1,4 @@
-# Bug R7156: open.
+# Bug R7156: fixed.
 """LOST actor; one death. An async actor awaits a task, and has a thread that reports its version to another actor.
 The task ends while the actor is being recovered. The recovery ends in `ActorDiedError`: "one of its threads or tasks
 made a different call". Right: it goes on, and the reports only go up. With `--groups` it has no thread, and a second

@@ -1,4 +1,4 @@
-# Bug R7165: open.
+# Bug R7165: fixed.
 """LOST callback, and so a HANG; no fault. An async actor batches requests on its default loop. Calls in two
 concurrency groups each make a future, and hand it over by `loop.call_soon_threadsafe(queue.put_nowait, future)`.
 Some callbacks never run, so their calls are never answered. Right: all are. With `--control` the future is handed

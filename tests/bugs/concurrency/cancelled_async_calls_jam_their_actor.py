@@ -1,4 +1,4 @@
-# Bug M7110: open.
+# Bug M7110: fixed.
 # It runs alone.
 """A broken promise, with no fault: an async actor jams when a few thousand of its calls are cancelled together. A
 task has made 3,000 calls to an async actor, which wait there. The task is cancelled. The actor's worker then has

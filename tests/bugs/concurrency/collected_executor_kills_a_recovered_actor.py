@@ -1,4 +1,4 @@
-# Bug R7159: open.
+# Bug R7159: fixed.
 """LOST actor; one death. An actor makes a loader for each episode. The loader has a `ThreadPoolExecutor` and a bound
 method of its own, so the collector frees it. The recovery ends in `ActorDiedError`: "a thread of its executor waited
 where it had not before". Right: it goes on with its state.

@@ -1,4 +1,4 @@
-# Bug R7167: open.
+# Bug R7167: fixed.
 """ERROR in place of a result. It takes one ordinary fault: a node dies, at a moment that about one such task in
 twelve is open to.
 """

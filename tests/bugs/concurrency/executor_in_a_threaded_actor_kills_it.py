@@ -1,4 +1,4 @@
-# Bug R7157: open.
+# Bug R7157: fixed.
 """LOST actor; one death. A threaded actor's calls hand work to its `ThreadPoolExecutor`, and some are waiting for
 that as its node dies. The recovery ends in `ActorDiedError`: "one of its threads was not started", or "waited where
 it had not before". Right: all are answered.

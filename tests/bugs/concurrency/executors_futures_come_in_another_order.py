@@ -1,4 +1,4 @@
-# Bug R7160: open.
+# Bug R7160: fixed.
 """LOST actor; one death. A plain actor with an idle thread gathers the results of `upwell.util.executor.Executor` by
 `concurrent.futures.wait`. Its recovery ends in `ActorDiedError`: "its reply was different". Right: a set comes in
 the same order in a replay, as it does without that thread (`--no-thread`).

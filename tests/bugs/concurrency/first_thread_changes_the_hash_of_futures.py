@@ -1,4 +1,4 @@
-# Bug R7164: open.
+# Bug R7164: fixed.
 """WRONG answer, silent, or an ERROR; no fault. A submitted script has futures in a set and in a dict, and then
 starts its first thread. Its loop round `concurrent.futures.wait` counts results more than once, and `names[future]`
 raises `KeyError`. A plain actor does the same. Right: 12 results, as with `python train.py`. With `--control` the

@@ -1,4 +1,4 @@
-# Bug R7163: open.
+# Bug R7163: fixed.
 """LOST run: an ERROR ends the job; one death. A submitted script starts some evaluations as `ref.future()`, then
 starts its first thread, and reports at each step how many are done. After its node's death it ends with "its call
 number N, to add, was different". Right: it goes on, as it does if the thread was started before the futures were

@@ -1,4 +1,4 @@
-# Bug R7158: open.
+# Bug R7158: fixed.
 """LOST actor; one death. An actor gathers what its thread pool has finished by a deadline, with
 `as_completed(timeout=)`. With `--map` it uses `Executor.map(timeout=)`. Once a deadline has passed, its recovery
 ends in `ActorDiedError`: "waited where it had not before". Right: it goes on with its state.

@@ -1,4 +1,4 @@
-# Bug R7162: open.
+# Bug R7162: fixed.
 """LOST actor; one death. A threaded actor's health check returns `len(threading.enumerate())`. Its recovery ends in
 `ActorDiedError`: "its reply was different". Right: it goes on, as it does if the class says
 `threading.active_count()` (`--count`).

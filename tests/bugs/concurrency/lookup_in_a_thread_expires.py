@@ -1,4 +1,4 @@
-# Bug R7168: open.
+# Bug R7168: fixed.
 """ERROR in place of a result; one killed worker. A task's four threads each look up a named actor and call it. After
 the task's worker has been killed, a `get_actor` raises `ObjectExpiredError`, though the actor lives. Right: every
 lookup finds it. It takes a few tries, each with six new tasks and one kill. The cause is not known. A lookup is a

@@ -1,4 +1,4 @@
-# Bug R7161: open.
+# Bug R7161: fixed.
 """LOST actor; one death. An async actor's work in `asyncio.to_thread` times itself by `loop.time()`. The recovery
 ends in `ActorDiedError`: "its reply was different". Right: a replay gets the same clock, as it does on the loop's
 own thread.

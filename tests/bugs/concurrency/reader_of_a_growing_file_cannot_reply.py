@@ -1,4 +1,4 @@
-# Bug R7169: open.
+# Bug R7169: fixed.
 """ERROR in place of a result, after a long wait; no fault. A task has a thread pool, and reads the new lines of a 20
 MB log that another process appends to every millisecond. Its first call waits, and it then raises
 `NondeterminismError`: "it changed while the image was being written". A submitted script does the same, and an

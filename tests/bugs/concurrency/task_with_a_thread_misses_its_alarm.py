@@ -1,4 +1,4 @@
-# Bug R7166: open.
+# Bug R7166: fixed.
 """HANG; no fault. A task limits a wait for its pool's thread by `signal.setitimer`. Some of the alarms are not
 handled until the wait ends by itself, so a wait with no timeout never ends. Right: every one is handled at once.
 With `--control` the same function runs in the driver.

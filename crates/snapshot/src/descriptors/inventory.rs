@@ -273,15 +273,15 @@ impl<'a> Inventory<'a> {
                 Kind::Duplicate(original) => Target::Duplicate(original),
                 // A log that has gone is begun again.
                 Kind::File if entry.is_updated && entry.flags.contains(OFlags::WRONLY | OFlags::APPEND) => {
-                    Target::File { file: files.add_open(&entry.path, entry.number, Some(0))?, offset: entry.offset }
+                    Target::File { file: files.add_open(&entry.path, entry.number, true, 0)?, offset: entry.offset }
                 }
                 Kind::File if entry.is_updated => {
                     Target::File { file: files.add_updated(&entry.path), offset: entry.offset }
                 }
                 Kind::File => {
-                    let written =
-                        entry.flags.intersects(OFlags::WRONLY | OFlags::RDWR).then_some(entry.status.st_size as u64);
-                    Target::File { file: files.add_open(&entry.path, entry.number, written)?, offset: entry.offset }
+                    let is_written = entry.flags.intersects(OFlags::WRONLY | OFlags::RDWR);
+                    let file = files.add_open(&entry.path, entry.number, is_written, entry.status.st_size as u64)?;
+                    Target::File { file, offset: entry.offset }
                 }
                 Kind::Process(id) => Target::Process(id),
                 Kind::Segment => {

@@ -405,12 +405,15 @@ impl<'a> FileCatalog<'a> {
         FileId(self.files.len() - 1)
     }
 
-    /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only
-    /// written.
-    pub fn add_open(&mut self, path: &Path, descriptor: RawFd, written: Option<u64>) -> io::Result<FileId> {
-        let file = open(format!("/proc/thread-self/fd/{descriptor}").as_ref());
-        file.and_then(|file| self.add(path, file, written.map(|bytes| (Purpose::Written, bytes))))
-            .map_err(|error| named(path, error))
+    /// By this process's copy of the descriptor. `bytes` is how long the file was at the pause. One that is only read is
+    /// taken at that length if it has grown since, as another's log does.
+    pub fn add_open(&mut self, path: &Path, descriptor: RawFd, is_written: bool, bytes: u64) -> io::Result<FileId> {
+        let add = |file: File| {
+            let purpose = if is_written { Purpose::Written } else { Purpose::Read };
+            let part = (is_written || file.metadata()?.len() > bytes).then_some((purpose, bytes));
+            self.add(path, file, part)
+        };
+        open(format!("/proc/thread-self/fd/{descriptor}").as_ref()).and_then(add).map_err(|error| named(path, error))
     }
 
     /// `part` is the purpose and the length, if the file does not tell them.
@@ -437,8 +440,10 @@ impl<'a> FileCatalog<'a> {
             }
         };
         let is_settled = stamp.changed + CLOCK_GRAIN < SystemTime::now();
-        let changed = Stamp::of(&file.metadata()?, self.boot).changed;
-        if purpose != Purpose::Written && (self.paused_at..=SystemTime::now()).contains(&changed) {
+        let latest = file.metadata()?;
+        let has_changed = (self.paused_at..=SystemTime::now()).contains(&Stamp::of(&latest, self.boot).changed);
+        let may_have_grown = purpose == Purpose::Read && latest.len() > bytes;
+        if purpose != Purpose::Written && has_changed && !(may_have_grown && digest_of(&file, bytes)? == digest) {
             return Err(io::Error::other("it changed while the image was being written"));
         }
         let needed = NeededFile {

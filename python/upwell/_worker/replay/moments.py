@@ -40,6 +40,7 @@ _LOOP_RUNNERS = {(_OURS + "_worker/replay/wakeups.py", function) for function in
 """They are beneath all that any event loop does."""
 _PASSER = _OURS + "_worker/effects/files/opening.py", "pass_or_use"
 """It is above a thread that waits in `os.read`."""
+_LANE = _OURS + "_worker/concurrency/threads.py", "_work"
 _MAX_EVENTS = 2000
 """Looking slows the code down, so it is given up after so many calls and returns, until next time."""
 
@@ -101,6 +102,10 @@ def is_any_thread_in(code: CodeType) -> bool:
     return any(frame.f_code is code for top in tops.values() for frame, _ in traceback.walk_stack(top))
 
 
+def _awaits_work(engines: FrameType) -> bool:
+    return (engines.f_code.co_filename, engines.f_code.co_name) == _LANE or ref_futures.is_resolvers_rest(engines)
+
+
 def busy_thread(parked: Collection[int], tops: dict[int, FrameType] | None = None) -> str | None:
     """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
     tops = current_frames() if tops is None else tops
@@ -111,7 +116,7 @@ def busy_thread(parked: Collection[int], tops: dict[int, FrameType] | None = Non
             frame = frame.f_back
         if (
             ident not in parked
-            and not (frame and ref_futures.is_resolvers_rest(frame))
+            and not (frame and _awaits_work(frame))
             and (frame or users_frames(top))
         ):
             return next((each.name for each in threading.enumerate() if each.ident == ident), str(ident))

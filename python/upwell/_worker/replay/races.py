@@ -70,6 +70,7 @@ def prelude(starter: FrameType | None, *, is_daemon: bool, takes_turns: bool = F
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
         note_waiters()
+        Races.set_has_any(True)  # When its trial fails depends on timing, and a replay must compare the same writes.
         return _Trial().begin
     Races.note()
     locks.follow_waits()

@@ -86,11 +86,14 @@ impl Attempt {
         step.spec.deterministic && !self.has_threads
     }
 
-    /// The recorded answer, if an earlier attempt asked the same.
+    /// The recorded answer, if an earlier attempt asked the same. Once the attempt is past its history, its worker takes
+    /// what it proposes for the true ID, so a put or an inquiry that a slower thread repeats then is made anew.
     pub fn recall(&mut self, step: &Step, input_stream: InputStream, question: Digest) -> Option<Answer> {
         self.has_threads |= input_stream != InputStream::MAIN;
         let claim = if self.must_keep_order(step) { Matcher::claim_next } else { Matcher::claim };
-        Some(claim(self.matcher()?, &step.history, input_stream, question)?.answer.clone())
+        let may_give_id = self.has_more_to_replay(step);
+        let answer = &claim(self.matcher()?, &step.history, input_stream, question)?.answer;
+        (may_give_id || !matches!(answer, Answer::Made(_))).then(|| answer.clone())
     }
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.
