@@ -1422,8 +1422,17 @@ class Recorder:
         """The same, and returns what `append` would have for the last to this file."""
 
     @staticmethod
-    def note_synced(receipt: bytes) -> None:
-        """The file has been synced since that append, so the log need not keep it."""
+    def note_synced(receipt: bytes, closes: bool) -> None:
+        """The file has been synced since that append, so the log need not keep it. If the worker `closes` the file, so
+        does the node, ahead of its next answer."""
+
+    @staticmethod
+    def await_node() -> None:
+        """Until it has served all that the worker has sent, and that is saved. It needs no output snapshot."""
+
+    @staticmethod
+    def raise_sync_error(descriptor: int) -> None:
+        """If the engine has failed to sync the file, and the program has yet to be told."""
 
     @staticmethod
     def doubt_new_change() -> None:

@@ -20,7 +20,7 @@ pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
 pub use inputs::{
     Clock, Entry, Handed, Handover, InputFormats, NativeReading, OwnInputLog, Recorder, Site, Usage, identify, span,
-    tally,
+    tally, unsynced,
 };
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::context::is_checkpointing;

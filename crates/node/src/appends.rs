@@ -65,6 +65,8 @@ pub enum AppendOutcome {
         position: u64,
         size_bytes: u64,
         errno: Option<i32>,
+        /// The file is in memory or on the node's own disk, so it cannot hang while the node goes on.
+        is_steady: bool,
     },
     /// Nothing was done, since the shard may have another primary by now.
     Fenced,

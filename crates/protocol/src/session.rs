@@ -266,7 +266,8 @@ pub enum Op {
     /// The node is to make this append, once it is saved. It has inputs unless it is no step's. Answered by
     /// [`Reply::Appended`], but of those that are deferred only the last to each file, ahead of a [`Reply::SavedAsOf`].
     Append(Box<Append>),
-    /// The worker has synced the file since it was given this.
+    /// The worker has synced the file since it was given this, and is closing it. So does the node, before it serves
+    /// any request that could show that.
     Synced(Receipt),
     /// The step `within` is about to make a change again, or to make up what has been lost. If it is open it fails, and
     /// its worker is heard no more, unless it has [asked to go on](crate::OnDivergence::GoOn).
@@ -301,6 +302,8 @@ pub enum Op {
         object: ObjectId,
         digest: Digest,
     },
+    /// As [`Op::Synced`], of a file that it keeps open.
+    SyncedOpen(Receipt),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -479,6 +482,7 @@ impl Op {
             | Op::ExpectShutdownHook
             | Op::Append(_)
             | Op::Synced(_)
+            | Op::SyncedOpen(_)
             | Op::AwaitSave
             | Op::KnowsLead
             | Op::Disown

@@ -45,6 +45,7 @@ impl Request {
                 | Op::OutputSnapshot(_)
                 | Op::Append(_)
                 | Op::Synced(_)
+                | Op::SyncedOpen(_)
                 | Op::Hinted { .. }
         );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;

@@ -35,7 +35,7 @@ use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
 use crate::rests::Rests;
 use crate::sessions::write_lease::WriteLease;
-use crate::sessions::{Acceptor, ForkServer, Sessions, crowding};
+use crate::sessions::{Acceptor, ForkServer, Sessions, crowding, descriptors};
 use crate::steal::StealMeter;
 use crate::timekeeper::{self, Timekeeper};
 use crate::{Error, tokens};
@@ -213,6 +213,7 @@ impl<C: Core> EventLoop<C> {
                 timeouts: options.timeouts,
                 blocked_tasks: blocked_tasks(options),
                 backlog: backlog(),
+                appended_files: descriptors::room_for_appended_files().min(Limits::default().appended_files),
                 ..Limits::default()
             },
             replays_go_first: threads::may_raise_priority(),
@@ -228,7 +229,7 @@ impl<C: Core> EventLoop<C> {
             core: new_core(config, image, clock::now()),
             debugging: Debugging::new(options, mailbox.clone()),
             sessions: Sessions::new(peer.node, acceptor, fork_server, registry, io_threads.queue.clone())?,
-            appends: Appends::start(peer.node, mailbox.clone())?,
+            appends: Appends::new(peer.node, folder.as_ref().map(|folder| &*folder.path), mailbox.clone())?,
             peers: Peers::new(
                 peer.address,
                 peer_acceptor,

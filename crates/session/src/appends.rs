@@ -65,9 +65,12 @@ impl<I: RecordedInputs> Session<I> {
 
     /// What to wait for, unless the node has said how its own went.
     pub fn await_deferred_outcomes(&mut self) -> Option<Want> {
-        self.lead
-            .may_lack_answer_to(self.appends.deferred)
-            .then(|| self.ask_for_save_of(self.requests.last_number + 1))?
+        self.lead.may_lack_answer_to(self.appends.deferred).then(|| self.await_answer())?
+    }
+
+    /// What to wait for, until the node has served all that has been sent.
+    pub fn await_answer(&mut self) -> Option<Want> {
+        self.ask_for_save_of(self.requests.last_number + 1)
     }
 
     pub fn take_deferred_outcome(&mut self, file: FileId) -> Option<Appended> {

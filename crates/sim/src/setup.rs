@@ -110,6 +110,7 @@ impl Setup {
                 segment_bytes: 8 * unit_bytes,
                 open_work_items: unit_bytes / 128,
                 blocked_tasks: unit_bytes / 512,
+                appended_files: Limits::default().appended_files,
                 backlog: setup.limits.backlog,
                 name_fan_out: unit_bytes.div_ceil(512),
             };

@@ -5,7 +5,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::{BorrowedFd, FromRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use rustix::fs::{OFlags, SeekFrom};
@@ -19,7 +19,7 @@ use super::{OwnInputLog, Recorder, Site, StepInputs, unsynced};
 use crate::state::{Machine, State};
 use crate::threads::exchange::Locked;
 use crate::threads::waiters;
-use crate::{Error, Host, Plain};
+use crate::{Error, Host, Plain, lead};
 
 /// More inputs than this go ahead by themselves, since they may have to wait for room.
 const MAX_RIDING_BYTES: usize = 1 << 10;
@@ -76,9 +76,7 @@ pub fn identify(descriptor: RawFd) -> Option<FileId> {
     let flags = rustix::fs::fcntl_getfl(&*file).ok()?;
     let is_plain = flags.contains(OFlags::APPEND) && !flags.intersects(OFlags::DSYNC | OFlags::DIRECT);
     let is_writable = flags.intersects(OFlags::RWMODE) && getrlimit(Resource::Fsize).current.is_none();
-    let status = file.metadata().ok().filter(|it| is_plain && is_writable && it.nlink() > 0)?;
-    let born_ns = status.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64;
-    Some(FileId { inode: status.ino(), born_ns })
+    FileId::of(&file.metadata().ok().filter(|it| is_plain && is_writable && it.nlink() > 0)?)
 }
 
 /// Whether the thread belongs to no step, and may have the node append for it all the same.
@@ -143,6 +141,9 @@ impl Recorder<'_> {
             Self::note_deferred_append();
             // SAFETY: it has just been described, and is only moved on.
             _ = rustix::fs::seek(unsafe { BorrowedFd::borrow_raw(descriptor) }, SeekFrom::Current(size_bytes as i64));
+            drop(state);
+            // Another thread may have exposed the process since, and waited only for earlier ones.
+            lead::is_exposed().then(|| self.await_appends());
             return Ok(Handed::Deferred);
         };
         drop(state);
@@ -225,7 +226,7 @@ impl Recorder<'_> {
 
     /// Ahead of whatever could show that they are missing. It needs no output snapshot, and so no other thread.
     pub fn await_appends(self) {
-        Self::has_deferred_appends().then(|| self.await_node(Machine::await_appends));
+        Self::has_deferred_appends().then(|| self.await_node(&Plain, Machine::await_appends));
     }
 
     /// Ahead of a call, an item or a result.
@@ -236,14 +237,19 @@ impl Recorder<'_> {
         }
     }
 
-    fn await_node(self, ask: impl FnOnce(&mut Machine) -> Option<Want>) {
+    /// To a request that follows all others.
+    pub fn await_answer(self, host: &impl Host) {
+        self.await_node(&Steady(host), Machine::await_answer);
+    }
+
+    fn await_node(self, host: &impl Host, ask: impl FnOnce(&mut Machine) -> Option<Want>) {
         let Some(session) = self.0 else { return };
         let exchange = &session.submitter.exchange;
         let Some(mut state) = exchange.lock().ok().filter(|state| !state.pool.is_suspended) else { return };
         let (deferred, want) = (DEFERRED.load(SeqCst), ask(&mut state.session));
         drop(state);
         // The node has gone, so the process was about to end.
-        if want.is_some_and(|want| exchange.wait(&Plain, waiters::Want::Heard(want), None).is_err()) {
+        if want.is_some_and(|want| exchange.wait(host, waiters::Want::Heard(want), None).is_err()) {
             _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
         }
         AWAITED.fetch_max(deferred, SeqCst);
@@ -251,13 +257,14 @@ impl Recorder<'_> {
 
     /// Of the last append that was deferred to this file. It is given once.
     pub fn take_deferred_outcome(self, descriptor: RawFd) -> Option<Appended> {
-        self.await_node(Machine::await_deferred_outcomes);
+        self.await_node(&Plain, Machine::await_deferred_outcomes);
         self.0?.submitter.exchange.lock().ok()?.session.take_deferred_outcome(identify(descriptor)?)
     }
 
-    /// The log lets go of those appends with its next save, and the node closes the file.
-    pub fn note_synced(self, receipt: Receipt) {
+    /// The log lets go of those appends with its next save. If the worker `closes` the file, so does the node.
+    pub fn note_synced(self, receipt: Receipt, closes: bool) {
+        let op = || if closes { Op::Synced(receipt) } else { Op::SyncedOpen(receipt) };
         let state = self.0.and_then(|session| session.submitter.exchange.lock().ok());
-        state.into_iter().for_each(|mut state| state.speak().tell(None, Op::Synced(receipt)));
+        state.into_iter().for_each(|mut state| state.speak().tell(None, op()));
     }
 }

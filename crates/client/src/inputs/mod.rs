@@ -14,7 +14,7 @@ pub mod tally;
 mod ticks;
 mod timeline;
 mod track;
-mod unsynced;
+pub mod unsynced;
 
 use std::time::Instant;
 

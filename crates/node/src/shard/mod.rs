@@ -88,7 +88,7 @@ impl Shard {
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
 
         let mut shard_log = ShardLog::new(id, tables, end, Snapshots::new(first.epoch, snapshot_entries, cx.now));
-        let appender = Appender::recover(cx.now, first.epoch, &mut shard_log);
+        let appender = Appender::recover(cx.now, first.epoch, cx.copies.limits().appended_files, &mut shard_log);
         if let Some(through) = saved {
             shard_log.handle_saved(through);
         }
@@ -441,6 +441,9 @@ impl Shard {
             self.session_router().serve_backlog(cx, session);
         }
         self.messenger.take_early_message_batch(cx, &mut self.shard_log);
+        while let Some(warning) = self.appender.poll_hang(cx, &mut self.shard_log) {
+            self.warn_of_appends(cx, warning);
+        }
         self.follow_up(cx);
         if self.shard_monitor.poll(cx, &mut self.shard_log, &self.callers, &self.reads) {
             self.session_router().probe_reads(cx);
@@ -636,9 +639,13 @@ impl Shard {
 
     pub fn handle_appended(&mut self, cx: &mut Context, target: AppendTarget, outcome: AppendOutcome) {
         if let Some(warning) = self.appender.handle(cx, &mut self.shard_log, target, outcome) {
-            self.warn_drivers(cx, &warning);
-            cx.outbox.push(Output::Log(warning));
+            self.warn_of_appends(cx, warning);
         }
+    }
+
+    fn warn_of_appends(&self, cx: &mut Context, warning: String) {
+        self.warn_drivers(cx, &warning);
+        cx.outbox.push(Output::Log(warning));
     }
 
     pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {

@@ -1,5 +1,6 @@
 //! Is shown each of a worker's system calls on files, if interception is up.
 
+use upwell_client::unsynced;
 use upwell_interpose::{Effect, Exemption, Observer, Syscall, Verdict, set_exemption};
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
@@ -15,6 +16,12 @@ impl Observer for Files {
     fn before(&self, call: &Syscall) -> Verdict {
         let is_stand_ins = is_stand_ins(call);
         await_nodes_appends(call, is_stand_ins);
+        if is_sync(call)
+            && !upwell_client::is_checkpointing()
+            && let Some(errno) = unsynced::take_error(call.arguments[0] as i32)
+        {
+            return Verdict::Answer(-i64::from(errno));
+        }
         if let Some(result) = (!call.is_claimed).then(|| deferred::go_ahead_of(call)).flatten() {
             return Verdict::Answer(result);
         }
@@ -54,11 +61,16 @@ impl Observer for Files {
 
     fn wants_result(&self, call: &Syscall) -> bool {
         protected::makes_map(call)
+            || (is_sync(call) && upwell_client::is_checkpointing())
             || former_inodes::status_of(call).is_some()
             || (locks::is_taking(call) && !upwell_interpose::is_in_handler())
     }
 
     fn after(&self, call: &Syscall, result: i64) -> i64 {
+        if is_sync(call) {
+            (result < 0).then(|| unsynced::keep_error(call.arguments[0] as i32, -result as i32));
+            return result;
+        }
         if protected::makes_map(call) {
             protected::note_map(call, result);
             return result;
@@ -69,6 +81,10 @@ impl Observer for Files {
         }
         locks::handle_result(call, result, (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32)))
     }
+}
+
+fn is_sync(call: &Syscall) -> bool {
+    [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number) && !upwell_interpose::is_in_handler()
 }
 
 /// Ahead of a call that could find them missing. A stand-in asks for a descriptor's status at each append.

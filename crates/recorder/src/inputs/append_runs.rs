@@ -118,8 +118,8 @@ impl AppendRun {
     #[new]
     fn new(descriptor: RawFd, paths: [PathBuf; 2], sites: [u64; 2], file: (Vec<u8>, u64, bool), end: u64) -> Self {
         let ([path, name], (disk, inode, is_log)) = (paths, file);
-        let credit = if upwell_interpose::is_up() { MAX_DEFERRED } else { 0 };
-        let state = Mutex::new(State { end, credit, credit_bytes: MAX_DEFERRED_BYTES, ..State::default() });
+        let state =
+            Mutex::new(State { end, credit: MAX_DEFERRED, credit_bytes: MAX_DEFERRED_BYTES, ..State::default() });
         AppendRun { descriptor, path, name, sites: sites.map(Site), disk, inode, is_log, state }
     }
 
@@ -135,7 +135,9 @@ impl AppendRun {
             let file = exempt(|| identify(self.descriptor)).filter(|it| it.inode == self.inode);
             state.file = file.map(|file| (file, changes));
         }
-        state.credit > 0 && state.file.is_some() && size_bytes <= state.credit_bytes && !output_gate::has_drawn()
+        let has_credit = state.credit > 0 && state.file.is_some() && size_bytes <= state.credit_bytes;
+        // Only the output gate keeps others from missing it.
+        has_credit && !upwell_interpose::is_exposed() && !output_gate::has_drawn()
     }
 
     fn defer(this: &Bound<Self>, data: &[u8], has_marker: Option<bool>) -> PyResult<bool> {

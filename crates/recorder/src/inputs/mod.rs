@@ -319,8 +319,18 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn note_synced(receipt: &[u8]) {
-        recorder().zip(codec::decode(receipt).ok()).inspect(|(it, receipt)| it.note_synced(*receipt));
+    fn note_synced(receipt: &[u8], closes: bool) {
+        recorder().zip(codec::decode(receipt).ok()).inspect(|(it, receipt)| it.note_synced(*receipt, closes));
+    }
+
+    #[staticmethod]
+    fn await_node(py: Python) {
+        recorder().inspect(|it| it.await_answer(&Interpreter::new(py)));
+    }
+
+    #[staticmethod]
+    fn raise_sync_error(descriptor: i32) -> std::io::Result<()> {
+        client::unsynced::take_error(descriptor).map_or(Ok(()), |errno| Err(std::io::Error::from_raw_os_error(errno)))
     }
 
     #[staticmethod]

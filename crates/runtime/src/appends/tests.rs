@@ -8,7 +8,7 @@ use upwell_protocol::{Epoch, ShardId};
 
 use super::*;
 
-const IN_TIME: Terms = Terms { deadline_us: u64::MAX, is_durable: true };
+const IN_TIME: Terms = Terms { deadline_us: u64::MAX, is_durable: true, own_device: None };
 
 struct Log {
     path: PathBuf,
@@ -29,7 +29,7 @@ impl Log {
         let folder = tempfile::tempdir_in("/var/tmp").unwrap();
         let path = folder.path().join("log");
         fs::write(&path, text).unwrap();
-        Log { id: id_of(&File::open(&path).unwrap()).unwrap(), path, _folder: folder }
+        Log { id: FileId::of(&path.metadata().unwrap()).unwrap(), path, _folder: folder }
     }
 
     fn primary(&self, shard: u32, epoch: u32) -> Primary<'_> {
@@ -91,7 +91,7 @@ impl Primary<'_> {
 fn a_successor_finds_what_was_written_and_takes_no_equal_line_for_the_rest() {
     let log = Log::new("first\n");
     let written = log.primary(1, 1).write(0, &["a\n", "a\n"]);
-    assert_eq!(written, AppendOutcome::Written { position: 6, size_bytes: 4, errno: None });
+    assert_eq!(written, AppendOutcome::Written { position: 6, size_bytes: 4, errno: None, is_steady: false });
     log.append("a\n");
     assert_eq!(log.primary(1, 2).settle(unsettled(vec![], numbered(0, &["a\n"; 3]))), [Some(6), Some(8), None]);
 }

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
-use std::{io, process, time::Duration};
+use std::time::{Duration, Instant};
+use std::{io, process};
 
 use upwell_link::cores::schedule;
 
@@ -109,6 +110,14 @@ impl ChoreThread {
         let (sender, queue) = mpsc::channel::<Option<Chore>>();
         let thread = spawn(name, priority, move || queue.iter().map_while(|chore| chore).for_each(|chore| chore()))?;
         Ok(ChoreThread { chores: Chores(sender), _thread: thread.into() })
+    }
+
+    /// As dropping it does, except that a thread which is still busy then is left to itself.
+    pub fn finish_by(mut self, deadline: Instant) {
+        let (done, wait) = mpsc::channel::<()>();
+        self.chores.add(move || drop(done));
+        _ = wait.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        self._thread.0 = None;
     }
 }
 

@@ -1,4 +1,4 @@
-//! How many more workers the node's limit of open files allows.
+//! How many workers and files the node's limit of open files allows.
 
 use std::fs;
 
@@ -6,6 +6,8 @@ use rustix::process::{Resource, getrlimit};
 
 /// Its socket, its process, and two pipes.
 const PER_WORKER: u64 = 4;
+/// One to read, and one to write. Such files may have half as large a part as the reserve.
+const PER_APPENDED_FILE: u64 = 2;
 /// This part of the limit is kept for logs, values, peers and drivers...
 const RESERVES_PER_LIMIT: u64 = 8;
 /// ...but no more than this.
@@ -19,4 +21,8 @@ pub fn room_for_workers() -> usize {
     let limit = limit();
     let open = fs::read_dir("/proc/self/fd").map_or(limit, |listing| listing.count() as u64);
     (limit.saturating_sub(open + (limit / RESERVES_PER_LIMIT).min(MAX_RESERVE)) / PER_WORKER) as usize
+}
+
+pub fn room_for_appended_files() -> usize {
+    (limit() / RESERVES_PER_LIMIT / 2 / PER_APPENDED_FILE) as usize
 }

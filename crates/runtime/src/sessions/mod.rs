@@ -6,7 +6,7 @@ mod contacts;
 mod core_claims;
 pub mod crowding;
 mod deaths;
-mod descriptors;
+pub mod descriptors;
 mod exit_records;
 mod favours;
 mod fork_server;

@@ -38,6 +38,8 @@ struct File {
     claims: BTreeMap<u64, Epoch>,
     /// Those that have it open, each with whether that was before a power cut.
     users: BTreeMap<AppendTarget, bool>,
+    /// Those whose workers may still have it open.
+    runs: BTreeSet<AppendTarget>,
     /// So many more writes fail.
     failures: usize,
 }
@@ -66,7 +68,7 @@ impl Logs {
         let line = self.asked.len();
         self.asked.push(Asked { host, worker, step, outcome: None, was_written: false, is_excused: false });
         let (path, inputs, has_marker, fallback, will_sync) = Default::default();
-        let (file, nonce) = (FileId { inode: self.machines[host] as u64, born_ns: 0 }, line as u64);
+        let (file, nonce) = (FileId::new(1, self.machines[host] as u64, 0), line as u64);
         let bytes = Bytes::copy_from_slice(&nonce.to_le_bytes());
         (line, Append { file, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync })
     }
@@ -118,7 +120,8 @@ impl Logs {
         let is_replaced = *claim > target.epoch;
         match work {
             AppendWork::Write(_) if is_replaced || delay > MAX_DELAY => AppendOutcome::Fenced,
-            AppendWork::Write(Writes { appends, .. }) => {
+            AppendWork::Write(Writes { appends, stays_open, .. }) => {
+                stays_open.then(|| file.runs.insert(*target));
                 file.failures = if rng.percent(2) { rng.within(1..=3) } else { file.failures.saturating_sub(1) };
                 let is_stale = *file.users.entry(*target).or_default();
                 let count = if file.failures > 0 { rng.below(appends.len()) } else { appends.len() };
@@ -128,7 +131,12 @@ impl Logs {
                     self.repaired += usize::from(std::mem::replace(&mut self.asked[line_of(bytes)].was_written, true));
                 }
                 let errno = (count < appends.len()).then_some(ENOSPC);
-                AppendOutcome::Written { position, size_bytes: count as u64 * LINE_BYTES, errno }
+                AppendOutcome::Written {
+                    position,
+                    size_bytes: count as u64 * LINE_BYTES,
+                    errno,
+                    is_steady: machine % 2 == 0,
+                }
             }
             AppendWork::Settle(_) if is_replaced => AppendOutcome::Fenced,
             AppendWork::Settle(unsettled) => {
@@ -156,6 +164,10 @@ impl Logs {
         }
     }
 
+    pub fn end_run(&mut self, host: HostId, target: AppendTarget) {
+        self.files.entry(self.machines[host]).or_default().runs.remove(&target);
+    }
+
     /// For a cluster that has come to rest. Only the nodes that are `at_home` can have made good what was lost.
     pub fn audit(&self, at_home: &BTreeSet<HostId>) -> Result<(), String> {
         let (mut found, mut latest) = (BTreeSet::new(), BTreeMap::new());
@@ -168,7 +180,12 @@ impl Logs {
                     return Err(format!("line {line} is there twice, is out of order, or was given back"));
                 }
             }
-            if let Some(user) = file.users.keys().find(|it| at_home.contains(&(it.shard.home().0 as usize))) {
+            if let Some(user) = file
+                .users
+                .keys()
+                .filter(|it| !file.runs.contains(it))
+                .find(|it| at_home.contains(&(it.shard.home().0 as usize)))
+            {
                 return Err(format!("{user:?} is never closed"));
             }
         }

@@ -409,7 +409,8 @@ impl Process {
             Output::Append(job) => {
                 cx.after_about(cx.costs.sync, Event::Host(self.incarnation, HostEvent::Append(job, cx.now())))
             }
-            Output::EndRun(_) | Output::Favour(..) | Output::SpareSetApart(_) | Output::Keep(_) => {}
+            Output::EndRun(target) => cx.logs.end_run(self.incarnation.host, target),
+            Output::Favour(..) | Output::SpareSetApart(_) | Output::Keep(_) => {}
             Output::Dismiss(id) => {
                 if let Some(worker) = self.worker(id) {
                     worker.die(false, cx);

@@ -52,6 +52,8 @@ pub struct Limits {
     pub open_work_items: usize,
     /// A node lets this many blocked tasks keep their processes, beside those that must.
     pub blocked_tasks: usize,
+    /// A node keeps so many open to append to. Its workers append to any others by themselves.
+    pub appended_files: usize,
     /// A shard takes this many unfinished submissions even while the node's memory is short.
     pub backlog: u64,
     /// How many shards ask the registry for a name, once there are more nodes than the square of this.
@@ -80,6 +82,7 @@ impl Default for Limits {
             segment_bytes: 8 << 20,
             open_work_items: 16 << 10,
             blocked_tasks: 256,
+            appended_files: 2_048,
             backlog: u64::MAX,
             name_fan_out: 4,
             timeouts: Timeouts::default(),

@@ -1,44 +1,49 @@
 //! Has workers' appends written once they are saved, and keeps their bytes in the log until their files are synced.
 //!
-//! A worker that waits for its append shows nothing meanwhile. For any other, *the append is part of its save*: the log
-//! counts as saved only up to it, so whoever learns of something later finds it in the file.
+//! A worker that waits for its append shows nothing meanwhile. Any other is *deferred*, and whoever learns of something
+//! that its worker did later must find it in the file. There are two ways to see to that:
+//!
+//! - The worker's later requests are [held back](Appender::holds_back) until it is written. That costs nobody else.
+//! - *The append is part of its save*: the log counts as saved only up to it. That is quicker, but the whole shard
+//!   depends on the write. So it is only for a *steady* file, which cannot hang while the node goes on.
 //!
 //! One that cannot be written is *late*. Its work item then shows nothing until it is, or until an append has raised.
 //! If that has run ahead, and its calls or its result are in the log already, the shard *stalls* for a while instead.
 //!
 //! A new primary first *settles* the appends that it inherits. It finds out which are in their file, and writes the rest.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::appends::{Append, Appended, FileId, Receipt};
-use upwell_protocol::session::Reply;
-use upwell_protocol::{CallerId, Duration, Epoch, Lsn, SessionId, TaskId, Time, earliest};
-use upwell_store::tables::appends::{AppendRecord, AppendedFile, Duty, Unplaced};
+use upwell_protocol::session::{Op, Request};
+use upwell_protocol::{CallerId, Epoch, Lsn, SessionId, TaskId, Time, earliest};
+use upwell_store::tables::appends::{AppendRecord, AppendedFile, Duty};
 use upwell_store::tables::{Record, StepId};
 
+use super::appended_file::{File, answer, listed};
 use super::runs::Runs;
-use super::{AT_ONCE, Deferred, Mark, ShardLog, retention};
+use super::{AT_ONCE, Deferred, Mark, ShardLog, Waiter};
 use crate::context::Context;
-use crate::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Output, Unsettled, Writes};
+use crate::{AppendJob, AppendOutcome, AppendTarget, Output};
 
-/// A file is synced this long after it was written to, and closed this long after that.
-const SYNC_GAP: Duration = Duration::from_millis(250);
-const FENCED_PAUSE: Duration = Duration::from_millis(10);
-const FAILED_PAUSE: Duration = Duration::from_secs(1);
-/// A stall must end, since it holds up whatever work could make room.
-const MAX_STALL: Duration = Duration::from_secs(30);
-const UNREACHABLE_PAUSE: Duration = Duration::from_secs(5);
 /// Beyond either, workers make their own appends, and sync them.
-const MAX_FILES: usize = 128;
+const MAX_BUSY_FILES: usize = 128;
 const MAX_UNSYNCED_BYTES: u64 = 16 << 20;
-const EIO: i32 = 5;
 
 pub(crate) struct Appender {
     epoch: Epoch,
+    /// With those that rest.
+    max_files: usize,
     files: BTreeMap<FileId, File>,
+    /// All is synced, and they are listed only while a worker has them open. To remove their marks would change their
+    /// status, as `tar` would notice.
+    resting: BTreeMap<FileId, File>,
     runs: Runs,
-    /// What waits for late appends.
+    /// Each worker that has closed a file which the node is about to.
+    closing: Vec<(SessionId, FileId)>,
+    /// Those whose requests are held back...
+    held_back: BTreeSet<SessionId>,
+    /// ...and the answers that wait for late appends.
     parked: Vec<Deferred>,
 }
 
@@ -53,67 +58,13 @@ pub(crate) struct AppendAsker {
     pub step: Option<StepId>,
 }
 
-#[derive(Default)]
-struct File {
-    doubt: Option<Doubt>,
-    /// One for each that is unplaced, unless there is a doubt.
-    unwritten: VecDeque<Unwritten>,
-    /// The record that places each recent batch, and the batch's first number.
-    placings: VecDeque<(Lsn, u64)>,
-    last_record: Lsn,
-    /// Nothing is done to it until this is saved, which shows that the primary has not been replaced.
-    proof: Lsn,
-    paused_until: Option<Time>,
-    sync_at: Option<Time>,
-    kept_open_until: Option<Time>,
-    /// An earlier primary may be about to write, so the mark that stops it must stay for a while.
-    was_settled: bool,
-    is_busy: bool,
-    is_syncing: bool,
-    has_failed_sync: bool,
-    /// Why those that are kept could not be written.
-    errno: Option<i32>,
-    /// The log is held at those until then.
-    stall_ends_at: Option<Time>,
-    has_warned: bool,
-    /// The work items that have been given that error.
-    told: Vec<TaskId>,
-}
-
-/// The file's appends are yet to be settled.
-#[derive(Clone, Copy)]
-struct Doubt {
-    since: Time,
-    holds: Option<Lsn>,
-}
-
-struct Unwritten {
-    lsn: Lsn,
-    /// Unless its worker has gone, or has been answered.
-    asker: Option<AppendAsker>,
-    will_sync: bool,
-    /// The first record that does not count as saved before this has been tried.
-    holds: Option<Lsn>,
-}
-
-fn listed(shard_log: &ShardLog, id: FileId) -> &AppendedFile {
-    &shard_log.tables().appends().files[&id]
-}
-
-fn answer(cx: &mut Context, asker: AppendAsker, outcome: Appended) {
-    cx.reply(asker.session, Reply::Appended { number: asker.request, outcome });
-}
-
 impl Appender {
     /// Call before the log is told that anything is saved.
-    pub fn recover(now: Time, epoch: Epoch, shard_log: &mut ShardLog) -> Self {
-        let end = shard_log.appended();
-        let inherit = |(id, it): (&FileId, &AppendedFile)| {
-            let doubt = Doubt { since: now, holds: (!it.is_empty()).then_some(end) };
-            (*id, File { doubt: Some(doubt), proof: end, ..File::default() })
-        };
+    pub fn recover(now: Time, epoch: Epoch, max_files: usize, shard_log: &mut ShardLog) -> Self {
+        let inherit = |(id, it)| (FileId::clone(id), File::inherit(now, it, shard_log.appended()));
         let files = shard_log.tables().appends().files.iter().map(inherit).collect();
-        let appender = Appender { epoch, files, runs: Runs::default(), parked: Vec::new() };
+        let (resting, runs, closing, held_back, parked) = Default::default();
+        let appender = Appender { epoch, max_files, files, resting, runs, closing, held_back, parked };
         appender.hold(shard_log);
         appender
     }
@@ -125,17 +76,23 @@ impl Appender {
     pub fn add(&mut self, cx: &mut Context, shard_log: &mut ShardLog, asker: AppendAsker, append: Append) {
         let Append { file: id, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync } = append;
         let record_of = |piece| asker.step.map(|step| Record::Inputs { step, piece, is_provisional: true, has_marker });
-        if !(is_deferred || (self.has_room(shard_log, id) && (will_sync || self.runs.has_room(id)))) {
+        if !is_deferred && !self.has_room(shard_log, id) {
             record_of([inputs, fallback].concat().into()).into_iter().for_each(|it| shard_log.commit(cx, it));
             return answer(cx, asker, Appended::Refused);
         }
+        let was_in_transaction = cx.copies.set_in_transaction(shard_log.shard, true);
+        let mut name = nonce;
+        if let Some(mut file) = self.resting.remove(&id) {
+            // Its anchor is dropped, since the file may have been truncated long ago. Its mark is still there.
+            name = listed(shard_log, id).name;
+            file.commit(cx, shard_log, id, AppendRecord::Close);
+            self.files.insert(id, file);
+        }
         let file = self.files.entry(id).or_default();
         if shard_log.tables().appends().files.get(&id).is_none_or(|it| it.path != path) {
-            file.commit(cx, shard_log, id, AppendRecord::Open { path, name: nonce, epoch: self.epoch });
+            file.commit(cx, shard_log, id, AppendRecord::Open { path, name, epoch: self.epoch });
         }
-        if !will_sync {
-            self.runs.join(id, asker.session);
-        }
+        self.runs.join(id, asker.session);
         let duty = match (asker.step, is_deferred) {
             (Some(step), true) => Duty::Defer(step, fallback),
             (Some(step), false) => Duty::GiveBack(step, fallback),
@@ -143,45 +100,60 @@ impl Appender {
             // No work item has that ID, so it is only the answer that gives it back.
             (None, false) => Duty::GiveBack(StepId::background(asker.caller.background()), fallback),
         };
-        let was_in_transaction = cx.copies.set_in_transaction(shard_log.shard, true);
         let first = Lsn(shard_log.appended().0 + 1);
         record_of(inputs).into_iter().for_each(|it| shard_log.commit(cx, it));
         file.commit(cx, shard_log, id, AppendRecord::Add { bytes, duty });
         cx.copies.set_in_transaction(shard_log.shard, was_in_transaction);
 
-        let (lsn, holds) = (file.last_record, is_deferred.then_some(first));
-        match &mut file.doubt {
-            Some(doubt) => doubt.holds = doubt.holds.or(holds),
-            None => file.unwritten.push_back(Unwritten { lsn, asker: Some(asker), will_sync, holds }),
-        }
-        // It need not wait for the next try at those that have failed. Its own save is proof enough.
-        if (file.errno.is_some() || file.doubt.is_some()) && file.paused_until.take().is_some() {
-            file.proof = lsn;
-        }
+        let holds = file.add(asker, first, is_deferred, will_sync);
         if is_deferred {
             shard_log.hold_from(shard_log.held().or(holds));
-            shard_log.last_unawaited = lsn;
+            shard_log.last_unawaited = shard_log.appended();
         } else {
-            shard_log.flush_by(Mark::Replicated, lsn, AT_ONCE);
+            shard_log.flush_by(Mark::Replicated, shard_log.appended(), AT_ONCE);
         }
     }
 
     fn has_room(&self, shard_log: &ShardLog, id: FileId) -> bool {
-        match self.files.get(&id) {
-            Some(file) => file.doubt.is_none() && listed(shard_log, id).size_bytes < MAX_UNSYNCED_BYTES,
-            None => self.files.values().filter(|it| it.doubt.is_none()).count() < MAX_FILES,
+        if let Some(file) = self.files.get(&id) {
+            return !file.is_doubted() && listed(shard_log, id).size_bytes < MAX_UNSYNCED_BYTES;
         }
+        let busy = self.files.values().filter(|it| !it.is_doubted()).count();
+        self.resting.contains_key(&id) || (busy < MAX_BUSY_FILES && busy + self.resting.len() < self.max_files)
+    }
+
+    /// Whether the worker's next request must wait for a file. If so, it is tried again when one has been.
+    pub fn holds_back(
+        &mut self,
+        shard_log: &mut ShardLog,
+        worker: SessionId,
+        request: &Request,
+        work_item: impl Fn() -> Option<TaskId>,
+    ) -> bool {
+        // No replay would make a finished task's appends, if the node died and they were given back.
+        let ends_task =
+            matches!(request.op, Op::Finish(_)) && request.within.is_some() && request.within == work_item();
+        let may_pass = |file: FileId| match &request.op {
+            _ if request.confirm => false,
+            Op::Append(append) => append.file.device() == file.device(),
+            op => matches!(op, Op::Inputs { .. } | Op::Hold(_) | Op::Release(_)),
+        };
+        let ahead = self.files.iter().filter(|(id, _)| !may_pass(**id));
+        let awaited = ahead.filter_map(|(_, file)| file.last_deferred_by(worker, ends_task)).max();
+        awaited.inspect(|lsn| shard_log.flush_by(Mark::Replicated, *lsn, AT_ONCE));
+
+        let Appender { closing, files, runs, .. } = self;
+        closing.retain(|(_, id)| files.get(id).is_some_and(File::is_sound) && !runs.has_workers(*id));
+        let is_held = awaited.is_some()
+            || closing.iter().any(|(it, id)| *it == worker && !may_pass(*id))
+            || (request.op.is_output() && self.is_late(shard_log, work_item));
+        is_held.then(|| self.held_back.insert(worker));
+        is_held
     }
 
     /// Whether the work item takes an append for made that is missing, and has been given no error.
     pub fn is_late(&self, shard_log: &ShardLog, work_item: impl Fn() -> Option<TaskId>) -> bool {
-        let mut failing =
-            self.files.iter().filter(|(_, it)| it.errno.is_some() || (it.was_settled && it.doubt.is_none()));
-        failing.any(|(id, file)| {
-            let owner = work_item().filter(|it| !file.told.contains(it));
-            let is_its = |it: &Unplaced| matches!(it.duty, Duty::Late(step) if Some(step.work_item) == owner);
-            listed(shard_log, *id).unplaced.iter().any(is_its)
-        })
+        self.files.iter().any(|(id, file)| file.is_late(shard_log, *id, &work_item))
     }
 
     /// The worker's call, item or result is about to enter the log.
@@ -192,7 +164,7 @@ impl Appender {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.files.values().any(|it| it.stall_ends_at.is_some() && it.holds().is_some())
+        self.files.values().any(File::is_stalled)
     }
 
     /// It is tried again when a file has been.
@@ -200,13 +172,19 @@ impl Appender {
         self.parked.push(deferred);
     }
 
-    /// Its worker waits for the next append, if it makes any.
-    pub fn handle_receipt(&mut self, cx: &mut Context, shard_log: &mut ShardLog, from: SessionId, receipt: Receipt) {
-        self.runs.leave(receipt.file, from);
-        let Some(file) = self.files.get_mut(&receipt.file) else { return };
-        if file.doubt.is_none() && !file.has_failed_sync {
-            file.commit(cx, shard_log, receipt.file, AppendRecord::Sync(receipt.number));
-            file.kept_open_until.take_if(|_| !file.was_settled);
+    pub fn handle_receipt(&mut self, cx: &mut Context, shard_log: &mut ShardLog, receipt: Receipt) {
+        if let Some(file) = self.files.get_mut(&receipt.file) {
+            file.handle_receipt(cx, shard_log, receipt);
+        }
+    }
+
+    /// The worker waits for its next append to that file, if it makes any.
+    pub fn handle_closing(&mut self, shard_log: &mut ShardLog, worker: SessionId, id: FileId) {
+        self.runs.leave(id, worker);
+        if !self.runs.has_workers(id) {
+            self.files.extend(self.resting.remove_entry(&id));
+            self.files.get(&id).inspect(|file| file.hurry_closing(shard_log));
+            self.closing.push((worker, id));
         }
     }
 
@@ -216,18 +194,10 @@ impl Appender {
     }
 
     /// Call before the worker's step can be given to another.
-    pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, session: SessionId) {
-        self.runs.remove_worker(session);
-        for (id, file) in &mut self.files {
-            for index in 0..file.unwritten.len() {
-                let it = &mut file.unwritten[index];
-                if it.asker.take_if(|it| it.session == session).is_some() && it.holds.is_none() {
-                    let number = listed(shard_log, *id).unplaced[index].number;
-                    file.commit(cx, shard_log, *id, AppendRecord::Keep(number));
-                    file.unwritten[index].holds = Some(file.last_record);
-                }
-            }
-        }
+    pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId) {
+        self.runs.remove_worker(worker);
+        self.held_back.remove(&worker);
+        self.files.iter_mut().for_each(|(id, file)| file.remove_worker(cx, shard_log, *id, worker));
         self.hold(shard_log);
     }
 
@@ -240,258 +210,62 @@ impl Appender {
         outcome: AppendOutcome,
     ) -> Option<String> {
         let id = target.file;
-        let file = self.files.get_mut(&id).filter(|_| target.epoch == self.epoch)?;
-        let is_sync = matches!(outcome, AppendOutcome::Synced(_) | AppendOutcome::SyncFailed);
-        *(if is_sync { &mut file.is_syncing } else { &mut file.is_busy }) = false;
-        let (mut is_over, mut warning) = (false, None);
-        match outcome {
-            AppendOutcome::Written { position, size_bytes, errno } => {
-                file.place(cx, shard_log, &mut self.runs, id, position, size_bytes);
-                file.errno = None;
-                match errno {
-                    Some(errno) => {
-                        if file.is_overtaken(shard_log, &self.runs, id) {
-                            file.stall_ends_at.get_or_insert(cx.now + MAX_STALL);
-                        }
-                        file.fail(cx, shard_log, id, errno)
-                    }
-                    None => (file.told, file.stall_ends_at) = Default::default(),
-                }
-            }
-            AppendOutcome::Fenced => file.pause(cx, FENCED_PAUSE),
-            AppendOutcome::Settled(positions) => file.settle(cx, shard_log, target, positions),
-            AppendOutcome::Unreachable(errno) => is_over = file.strand(cx, shard_log, id, errno),
-            AppendOutcome::Synced(last) => {
-                file.commit(cx, shard_log, id, AppendRecord::Sync(last));
-                file.kept_open_until = Some(cx.now + SYNC_GAP);
-            }
-            AppendOutcome::SyncFailed => file.has_failed_sync = true,
-            AppendOutcome::Closed => is_over = listed(shard_log, id).is_empty(),
+        if !matches!(outcome, AppendOutcome::Synced(_) | AppendOutcome::SyncFailed | AppendOutcome::Fenced) {
+            self.files.iter_mut().filter(|(it, _)| it.device() == id.device()).for_each(|(_, it)| it.end_hang());
         }
-        if is_over {
+        let file = self.files.get_mut(&id).filter(|_| target.epoch == self.epoch)?;
+        if file.handle(cx, shard_log, &mut self.runs, target, outcome) {
             file.commit(cx, shard_log, id, AppendRecord::Close);
             self.files.remove(&id);
-        } else if let Some(errno) = file.errno.filter(|_| !std::mem::replace(&mut file.has_warned, true)) {
-            warning = Some(format!(
-                "Appends to {} cannot be written: {}. They are kept, and will be added to it as soon as they can be. \
-                 Until then, the work that made them waits, unless one has raised that error.{}",
-                String::from_utf8_lossy(&listed(shard_log, id).path),
-                io::Error::from_raw_os_error(errno),
-                file.stall_ends_at.map_or(String::new(), |_| format!(
-                    " Some of it has gone on already, so all of this node's work waits, for {} s at most.",
-                    MAX_STALL.as_secs()
-                )),
-            ));
         }
+        self.release(shard_log);
+        self.files.get_mut(&id)?.take_warning(shard_log, id)
+    }
+
+    fn release(&mut self, shard_log: &mut ShardLog) {
         self.hold(shard_log);
         self.parked.drain(..).for_each(|it| shard_log.defer(Mark::Replicated, Lsn(0), it));
-        warning
+        std::mem::take(&mut self.held_back).into_iter().for_each(|it| shard_log.retry(Waiter::Session(it)));
+    }
+
+    /// Returns a warning for each disk that has come to hang. Call it ahead of the shard's agenda, to which it may add.
+    pub fn poll_hang(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<String> {
+        let (device, warning) =
+            self.files.iter_mut().find_map(|(id, it)| Some((id.device(), it.poll_hang(cx.now, shard_log, *id)?)))?;
+        for (id, file) in self.files.iter_mut().filter(|(id, _)| id.device() == device) {
+            file.hang(cx, shard_log, &self.runs, *id);
+        }
+        self.release(shard_log);
+        Some(warning)
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
-        let target_of = |file| AppendTarget { shard: shard_log.shard, epoch: self.epoch, file };
-        while let Some(id) = self.runs.poll_end(|id| self.files.get(&id).is_none_or(|it| it.holds().is_none())) {
+        let (shard, epoch) = (shard_log.shard, self.epoch);
+        let target_of = |file| AppendTarget { shard, epoch, file };
+        while let Some(id) = self.runs.poll_end(|id| !self.files.get(&id).is_some_and(File::has_deferred)) {
+            self.files.extend(self.resting.remove_entry(&id));
             cx.outbox.push(Output::EndRun(target_of(id)));
         }
-        // None overtakes an earlier one that holds the log, whatever its file.
-        let mut firsts: Vec<_> = self.files.iter().filter_map(|(id, it)| Some((it.first_holding()?, *id))).collect();
-        firsts.sort();
+        // None overtakes an earlier one that its worker may know of, whatever its file.
+        let firsts = |(id, file): (&FileId, &File)| Some((*id, file.first_ahead_of(true)?, file.first_ahead_of(false)));
+        let firsts: Vec<_> = self.files.iter().filter_map(firsts).collect();
         for (id, file) in &mut self.files {
-            let limit = firsts.iter().find(|(_, other)| other != id).map_or(Lsn(u64::MAX), |(lsn, _)| *lsn);
-            let target = AppendTarget { shard: shard_log.shard, epoch: self.epoch, file: *id };
-            let work = file.poll_work(cx, shard_log, *id, limit, self.runs.has(*id));
+            let others = firsts.iter().filter(|(other, ..)| other != id);
+            let limits =
+                others.filter_map(|&(it, near, far)| if it.device() == id.device() { Some(near) } else { far });
+            let limit = limits.min().unwrap_or(Lsn(u64::MAX));
+            let work = file.poll_work(cx, shard_log, &mut self.runs, *id, limit);
             for work in work.into_iter().chain(file.poll_sync(cx.now, listed(shard_log, *id))) {
                 let AppendedFile { path, name, .. } = listed(shard_log, *id);
-                cx.outbox.push(Output::Append(AppendJob { target, path: path.clone(), name: *name, work }.into()));
+                let job = AppendJob { target: target_of(*id), path: path.clone(), name: *name, work };
+                cx.outbox.push(Output::Append(job.into()));
             }
         }
+        let rests = |id: &FileId, it: &mut File| self.runs.has(*id) && it.is_idle(listed(shard_log, *id), true);
+        self.resting.extend(self.files.extract_if(.., rests));
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let sync_at = |it: &File| it.sync_at.filter(|_| !it.is_syncing);
-        earliest(self.files.values().flat_map(|it| [it.paused_until, it.kept_open_until, sync_at(it)]))
-    }
-}
-
-impl File {
-    fn holds(&self) -> Option<Lsn> {
-        self.doubt.and_then(|it| it.holds).or_else(|| self.unwritten.iter().filter_map(|it| it.holds).min())
-    }
-
-    fn first_holding(&self) -> Option<Lsn> {
-        self.unwritten.iter().find(|it| it.holds.is_some()).map(|it| it.lsn)
-    }
-
-    /// Whether something is in the log that came after one of those which hold that.
-    fn is_overtaken(&self, shard_log: &ShardLog, runs: &Runs, id: FileId) -> bool {
-        let is_open = |step: StepId| {
-            let work_item = shard_log.tables().work_item(step.work_item);
-            work_item.is_some_and(|it| it.is_open(step.index) || step == StepId::background(step.work_item))
-        };
-        let mut holding =
-            self.unwritten.iter().zip(&listed(shard_log, id).unplaced).filter(|(it, _)| it.holds.is_some());
-        holding.any(|(it, unplaced)| match (it.asker, &unplaced.duty) {
-            (Some(asker), _) => runs.has_output_since(asker.session, it.lsn),
-            (None, Duty::Defer(step, _) | Duty::Late(step)) => !is_open(*step),
-            (None, _) => false,
-        })
-    }
-
-    fn commit(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, record: AppendRecord) {
-        shard_log.commit(cx, Record::Append(id, record));
-        self.last_record = shard_log.appended();
-    }
-
-    fn pause(&mut self, cx: &Context, length: Duration) {
-        self.paused_until = Some(cx.now + length);
-    }
-
-    /// What comes next rests on all that has been logged so far.
-    fn await_save(&mut self, shard_log: &mut ShardLog) {
-        self.proof = shard_log.appended();
-        shard_log.flush_by(Mark::Replicated, self.proof, AT_ONCE);
-    }
-
-    fn place(
-        &mut self,
-        cx: &mut Context,
-        shard_log: &mut ShardLog,
-        runs: &mut Runs,
-        id: FileId,
-        position: u64,
-        size_bytes: u64,
-    ) {
-        let Some(first) = listed(shard_log, id).unplaced.front().map(|it| it.number).filter(|_| size_bytes > 0) else {
-            return;
-        };
-        let earlier = listed(shard_log, id).placed.len();
-        self.commit(cx, shard_log, id, AppendRecord::Place { position, size_bytes });
-        self.placings.push_back((self.last_record, first));
-        let listed = listed(shard_log, id);
-        for (index, placed) in listed.placed.range(earlier..).enumerate() {
-            let it = &mut self.unwritten[index];
-            // Until there is an anchor, a truncation would pass for a power cut.
-            let is_urgent = listed.anchor.is_none() && !it.will_sync;
-            self.sync_at = earliest([self.sync_at, Some(if is_urgent { cx.now } else { cx.now + SYNC_GAP })]);
-            if let Some(asker) = it.asker.take() {
-                let receipt = Receipt { caller: asker.caller, file: id, number: placed.number };
-                let (position, size_bytes) = (placed.position, placed.bytes.len() as u64);
-                let outcome = Appended::Made { position, size_bytes, receipt };
-                match it.holds {
-                    Some(_) => runs.note_outcome(asker.session, id, asker.request, outcome),
-                    None => answer(cx, asker, outcome),
-                }
-            }
-        }
-        self.unwritten.drain(..self.unwritten.len() - listed.unplaced.len());
-    }
-
-    /// Gives back those that are awaited. Unless the shard stalls, the others hold nothing up from now on, since what
-    /// would make room for them may need a save.
-    fn fail(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, errno: i32) {
-        let holds = self.holds().filter(|_| self.stall_ends_at.is_some_and(|at| cx.now < at));
-        self.commit(cx, shard_log, id, AppendRecord::Fail);
-        let kept = listed(shard_log, id).unplaced.len();
-        let outcome = if kept > 0 { Appended::Failed(errno) } else { Appended::Refused };
-        // Until that is saved, a successor would make them.
-        for asker in self.unwritten.drain(..).filter_map(|it| it.asker.filter(|_| it.holds.is_none())) {
-            let reply = Deferred::Reply(asker.session, Reply::Appended { number: asker.request, outcome }.into());
-            shard_log.wait_for(Mark::Replicated, self.last_record, reply);
-            self.told.extend(asker.work_item.filter(|it| kept > 0 && !self.told.contains(it)));
-        }
-        self.keep(kept, holds);
-        if kept > 0 {
-            self.errno = Some(errno);
-            self.pause(cx, FAILED_PAUSE);
-        }
-    }
-
-    fn keep(&mut self, count: usize, holds: Option<Lsn>) {
-        let lsn = self.last_record;
-        self.unwritten.extend((0..count).map(|_| Unwritten { lsn, asker: None, will_sync: false, holds }));
-    }
-
-    fn settle(
-        &mut self,
-        cx: &mut Context,
-        shard_log: &mut ShardLog,
-        target: AppendTarget,
-        mut positions: Vec<Option<u64>>,
-    ) {
-        let (id, Doubt { holds, .. }) = (target.file, self.doubt.take().expect("it was being settled"));
-        // Some may have been added meanwhile.
-        positions.resize(listed(shard_log, id).placed.len() + listed(shard_log, id).unplaced.len(), None);
-        self.commit(cx, shard_log, id, AppendRecord::Settle { epoch: target.epoch, positions });
-        self.keep(listed(shard_log, id).unplaced.len(), holds);
-        self.await_save(shard_log);
-        (self.sync_at, self.kept_open_until) = (Some(cx.now), Some(cx.now + 2 * SYNC_GAP));
-        (self.was_settled, self.has_failed_sync, self.errno) = (true, false, None);
-    }
-
-    /// The appends stay for when the file's machine is back. Returns true if there is no more hope of that.
-    fn strand(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, errno: i32) -> bool {
-        let doubt = self.doubt.as_mut().expect("it was being settled");
-        let (since, home) = (doubt.since, shard_log.shard.home());
-        doubt.holds = None;
-        if listed(shard_log, id).unplaced.iter().any(|it| matches!(it.duty, Duty::GiveBack(..) | Duty::Defer(..))) {
-            self.commit(cx, shard_log, id, AppendRecord::Strand);
-        }
-        let (is_empty, is_absent) =
-            (listed(shard_log, id).is_empty(), io::Error::from_raw_os_error(errno).kind() == io::ErrorKind::NotFound);
-        self.errno = Some(errno).filter(|_| !is_empty && !is_absent);
-        self.pause(cx, UNREACHABLE_PAUSE);
-        let is_hopeless = home == cx.me() || !cx.view.members.contains_key(&home);
-        is_hopeless && (is_empty || cx.now - since > retention(cx))
-    }
-
-    fn poll_work(
-        &mut self,
-        cx: &mut Context,
-        shard_log: &mut ShardLog,
-        id: FileId,
-        limit: Lsn,
-        stays_open: bool,
-    ) -> Option<AppendWork> {
-        self.kept_open_until.take_if(|at| *at <= cx.now);
-        if self.has_failed_sync && self.doubt.is_none() && !self.is_busy {
-            // A result may follow those that are unwritten.
-            let holds = self.holds();
-            self.fail(cx, shard_log, id, EIO);
-            self.unwritten.clear();
-            self.doubt = Some(Doubt { since: cx.now, holds });
-            self.pause(cx, FAILED_PAUSE);
-        }
-        if self.paused_until.take_if(|at| *at <= cx.now).is_some() {
-            shard_log.commit(cx, Record::Settle);
-            self.await_save(shard_log);
-        }
-        let copied = shard_log.copied().filter(|it| it.replicated >= self.proof)?;
-        (!self.is_busy && self.paused_until.is_none()).then_some(())?;
-        while self.placings.pop_front_if(|(lsn, _)| *lsn <= copied.replicated).is_some() {}
-
-        let (listed, due) =
-            (listed(shard_log, id), self.unwritten.partition_point(|it| it.lsn <= copied.replicated.min(limit)));
-        let unplaced = listed.unplaced.iter().map(|Unplaced { number, bytes, .. }| (*number, bytes.clone()));
-        let is_idle = listed.is_empty() && self.kept_open_until.is_none() && !self.is_syncing;
-        let work = if self.doubt.is_some() {
-            let (anchor, placed) = (listed.anchor.clone(), listed.placed.iter().cloned().collect());
-            let (epoch, unplaced, is_suspect) = (listed.epoch, unplaced.collect(), self.has_failed_sync);
-            AppendWork::Settle(Unsettled { epoch, anchor, placed, unplaced, is_suspect })
-        } else if due > 0 {
-            let logged_before = self.placings.front().map_or(listed.unplaced[0].number, |(_, first)| *first);
-            let are_owed = self.unwritten.range(..due).any(|it| it.holds.is_some() || it.asker.is_none());
-            AppendWork::Write(Writes { appends: unplaced.take(due).collect(), logged_before, are_owed, stays_open })
-        } else {
-            (is_idle && copied.saved >= self.last_record).then_some(AppendWork::Close)?
-        };
-        self.is_busy = true;
-        Some(work)
-    }
-
-    fn poll_sync(&mut self, now: Time, listed: &AppendedFile) -> Option<AppendWork> {
-        self.sync_at.take_if(|at| *at <= now && !self.is_syncing)?;
-        let last = listed.placed.back().filter(|_| self.doubt.is_none() && !self.has_failed_sync)?;
-        self.is_syncing = true;
-        Some(AppendWork::Sync(last.number))
+        earliest(self.files.values().map(File::deadline))
     }
 }

@@ -1,6 +1,7 @@
 //! The shard's log: what it holds, how much of it is saved, and the shard messages that follow from it.
 
 mod advance;
+mod appended_file;
 mod appender;
 pub(crate) mod borrow_route;
 mod flush;

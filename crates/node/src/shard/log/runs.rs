@@ -1,6 +1,7 @@
 //! A *run* is a worker's appends to a file that it keeps open, most of which it does not wait for.
 //!
-//! Those can no longer be refused. So the node keeps the file open too, until the worker closes it or goes.
+//! Those can no longer be refused, and whoever watches the file is told when a writer closes it. So the node keeps the
+//! file open too, until the worker closes it or goes.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +10,6 @@ use upwell_protocol::session::Reply;
 use upwell_protocol::{Lsn, Map, SessionId};
 
 use crate::context::Context;
-
-/// Each costs the node two descriptors.
-const MAX_FILES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Runs {
@@ -29,8 +27,9 @@ impl Runs {
         self.workers.contains_key(&file)
     }
 
-    pub fn has_room(&self, file: FileId) -> bool {
-        self.workers.len() < MAX_FILES || self.has(file)
+    /// A run outlasts its workers until their appends are written.
+    pub fn has_workers(&self, file: FileId) -> bool {
+        self.workers.get(&file).is_some_and(|workers| !workers.is_empty())
     }
 
     pub fn join(&mut self, file: FileId, worker: SessionId) {

@@ -226,8 +226,8 @@ impl SessionRouter<'_> {
                 price(cx, shard_log, blob_replicator, attempt.step, finish);
             }
             let RequestHandler { shard_log, appender, executor, .. } = &mut self.handler;
-            if request.op.is_output() && appender.is_late(shard_log, || executor.work_item_on(session)) {
-                return appender.park(Deferred::Retry(Waiter::Session(session)));
+            if !caller.driver && appender.holds_back(shard_log, session, request, || executor.work_item_on(session)) {
+                return;
             }
             let ruling =
                 if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.handler, self.burst, session, caller) };

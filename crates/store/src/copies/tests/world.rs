@@ -17,6 +17,7 @@ pub const LIMITS: Limits = Limits {
     segment_bytes: 6_000,
     open_work_items: 0,
     blocked_tasks: 0,
+    appended_files: 0,
     backlog: 0,
     name_fan_out: 1,
 };

@@ -26,7 +26,7 @@ from os import open as open_for_real
 from typing import Any, NamedTuple
 
 from upwell._core import procfs
-from upwell._core.process import attached, process, thread
+from upwell._core.process import process, thread
 from upwell._core.recording import exempted, recall, record, site_of, unrecorded, with_exempted_methods
 from upwell._native import (
     AppendRun,
@@ -251,6 +251,8 @@ class Handle:
         self._output_snapshots_tried = 0
         self._receipt: bytes | None = None
         """The node's, for the latest append, unless that has been synced."""
+        self._open_receipt: bytes | None = None
+        """Its last that has been. The node has the file open until it is given this again."""
         self._run: AppendRun | None = None
         self._has_appended = False
         self._is_estimated = False
@@ -881,6 +883,7 @@ class Handle:
             return self._write_between_saves(request, data)
 
         def write_now() -> int:
+            Recorder.raise_sync_error(self.descriptor)
             count = write(self.descriptor, data)
             # A replay could not tell where a torn one lies among others' lines.
             is_alone = self._last and self._last[1].position + count == self.tell()
@@ -908,10 +911,18 @@ class Handle:
         receipt, self._receipt = self._receipt, None
         disks.sync(self.descriptor)
         if receipt:
-            for other in [it for it in list(by_descriptor.values()) if it.inode == self.inode]:
-                other.end_run()  # The node may close the file now.
-            Recorder.note_synced(receipt)
+            self._open_receipt = receipt
+            Recorder.note_synced(receipt, False)
         return bool(receipt)
+
+    def _close_for_node(self) -> None:
+        """Until it has closed the file too, that could not be run, and has the node's mark."""
+        receipt, self._open_receipt = self._open_receipt, None
+        if receipt:
+            for other in [it for it in list(by_descriptor.values()) if it.inode == self.inode]:
+                other.end_run()
+            Recorder.note_synced(receipt, True)
+            Recorder.await_node()
 
     def _present_disk(self) -> disks.Disk:
         if self._disk is None:
@@ -1192,6 +1203,7 @@ class Handle:
         for noted in _inherited, _lagging, _vouched_for:
             noted.discard(self)
         self.end_run()
+        self._close_for_node()
         if by_descriptor.get(self.descriptor) is self:
             self._note_appended(self.count_bytes())
             del by_descriptor[self.descriptor]
@@ -1246,8 +1258,9 @@ class Handle:
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
             self._unmark()
-            if self._receipt and self.sync() and Recorder.is_recording():
-                attached().session.flush()  # Until then the node has it open for writing, so it could not be run.
+            Recorder.raise_sync_error(self.descriptor)
+            if self._receipt:
+                self.sync()
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 self.sync()

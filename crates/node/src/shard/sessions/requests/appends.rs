@@ -20,9 +20,17 @@ impl RequestHandler<'_> {
         self.appender.add(cx, self.shard_log, asker, append)
     }
 
-    pub(super) fn handle_receipt(&mut self, cx: &mut Context, Asker { id, .. }: Asker, lease: By, receipt: Receipt) {
+    pub(super) fn handle_receipt(
+        &mut self,
+        cx: &mut Context,
+        Asker { id, .. }: Asker,
+        lease: By,
+        receipt: Receipt,
+        closes: bool,
+    ) {
         if matches!(lease, By::Lease { caller, .. } if caller == receipt.caller) {
-            self.appender.handle_receipt(cx, self.shard_log, id.session, receipt);
+            self.appender.handle_receipt(cx, self.shard_log, receipt);
+            closes.then(|| self.appender.handle_closing(self.shard_log, id.session, receipt.file));
         }
     }
 

@@ -177,7 +177,8 @@ impl RequestHandler<'_> {
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) | Op::Hinted { .. } | Op::Flush => {}
             Op::Append(append) => self.append(cx, asker, lease, *append),
-            Op::Synced(receipt) => self.handle_receipt(cx, asker, lease, receipt),
+            Op::Synced(receipt) => self.handle_receipt(cx, asker, lease, receipt, true),
+            Op::SyncedOpen(receipt) => self.handle_receipt(cx, asker, lease, receipt, false),
             Op::AwaitSave => self.await_save(asker),
             // One that is among another's requests. Its session router sees to any other.
             Op::OutputSnapshot(_) => cx.reply(id.session, Reply::OutputSnapshot { is_kept: false }),
