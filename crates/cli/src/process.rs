@@ -77,8 +77,7 @@ pub fn spawn_detached(command: &mut Command, log: fs::File) -> io::Result<Child>
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     let detach = || {
         leave_terminal();
-        // SAFETY: this only marks descriptors, to be closed by the coming exec. Kernels before 5.11 refuse, harmlessly.
-        unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        upwell_link::leftovers::close_descriptors_at_exec();
         Ok(())
     };
     // SAFETY: `detach` only makes system calls, and neither allocates nor locks.

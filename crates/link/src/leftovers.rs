@@ -237,3 +237,9 @@ fn set_limit(pid: Pid, soft: u64) -> bool {
     // SAFETY: it only reads the local variable that it is given.
     unsafe { libc::prlimit(pid.as_raw_pid(), libc::RLIMIT_RTTIME, &limit, ptr::null_mut()) == 0 }
 }
+
+/// All but the standard three. It is for a child between its fork and its exec.
+pub fn close_descriptors_at_exec() {
+    // SAFETY: this only marks descriptors. Kernels before 5.11 refuse, harmlessly.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+}

@@ -232,6 +232,8 @@ impl Drop for Running {
 
 /// Runs in the new process.
 fn serve(node: Pid) -> io::Result<()> {
+    // One that led out of a worker would keep it from snapshots.
+    upwell_link::leftovers::close_descriptors_at_exec();
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if process::getppid() != Some(node) {
         return Err(io::ErrorKind::BrokenPipe.into());
