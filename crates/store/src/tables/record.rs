@@ -322,6 +322,8 @@ pub enum MoveReason {
     Spillback,
     /// Out of a shard that is away from home. Placement starts afresh.
     Rescue,
+    /// The same, to where there is room. It counts as the first move.
+    Evacuation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

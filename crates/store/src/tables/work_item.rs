@@ -37,6 +37,7 @@ pub struct WorkItem {
     /// It is a detached actor, or descends from one or from another program's actor, so it is not stopped with its
     /// program.
     pub is_detached: bool,
+    /// Since it last left a node that was dead or draining.
     pub moves: u8,
     /// Like `moves`, but never reset, so that an owner can tell which news of the work item is the latest.
     pub(super) hops: u32,
@@ -454,6 +455,7 @@ impl WorkItem {
         self.hops += 1;
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
+            MoveReason::Evacuation => (1, Some(MoveReason::Spillback)),
             _ => (self.moves.saturating_add(1), Some(reason)),
         };
         if let Some(actor) = self.actor.as_mut().filter(|actor| !actor.trail.contains(&from)) {

@@ -101,6 +101,12 @@ fn grace(cx: &Context, work_item: &WorkItem) -> Option<Duration> {
     }
 }
 
+fn spill(cx: &mut Context, shard_log: &mut ShardLog, work_item: TaskId, to: ShardId) {
+    let is_at_home = shard_log.shard.home() == cx.me() && cx.view.duty(cx.me()) == Duty::Working;
+    let reason = if is_at_home { MoveReason::Spillback } else { MoveReason::Evacuation };
+    shard_log.commit(cx, Record::Move { work_item, to, reason });
+}
+
 fn pass_to_spill_targets(cx: &mut Context, shard_log: &mut ShardLog, local: &mut Local) {
     local.poll_flow(cx.now, |node| cx.view.working(node).is_some_and(|info| !cx.outbox.bypasses.is_broken(info.peer)));
     while let Some((spill_target, tasks)) = local.surrender_to_spill_target(cx.now, shard_log.shard) {
@@ -431,7 +437,7 @@ impl Placer {
         });
         for work_item in self.outbound.in_group(group).chain(queued.iter().copied()) {
             if to != shard_log.shard && has_begun(shard_log.tables(), work_item) {
-                shard_log.commit(cx, Record::Move { work_item, to, reason: MoveReason::Spillback });
+                spill(cx, shard_log, work_item, to);
             }
         }
         queued.into_iter().for_each(|id| self.place(cx, shard_log, executor, id));
@@ -486,7 +492,7 @@ impl Placer {
                 .and_then(first_actor)
                 .map(|actor| tables.host(actor));
             let to = instance.filter(|to| *to != shard_log.shard && cx.view.working(to.home()).is_some_and(suits));
-            to.map(|to| shard_log.commit(cx, Record::Move { work_item, to, reason: MoveReason::Spillback })).is_none()
+            to.map(|to| spill(cx, shard_log, work_item, to)).is_none()
         });
     }
 
@@ -520,7 +526,7 @@ impl Placer {
                     executor.worker_pool.local.note_credit_spent(cx.now, id, to, taker.resources.cpu, want);
                 }
                 executor.handle_spilled(id);
-                shard_log.commit(cx, Record::Move { work_item: id, to: to.shard(), reason: MoveReason::Spillback });
+                spill(cx, shard_log, id, to.shard());
             }
             None => {}
         }
