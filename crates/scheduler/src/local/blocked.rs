@@ -21,12 +21,12 @@ const BUSY_ROUNDS: u32 = 32;
 /// One period of a task's being blocked.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BlockedPeriod {
-    depth: u16,
+    depth: u32,
     serial: u64,
 }
 
 struct Held {
-    depth: u16,
+    depth: u32,
     /// When the limit may rise for it.
     until: Time,
     /// The first period that began after it was held back, and how many earlier ones have ended since.
@@ -35,7 +35,7 @@ struct Held {
 }
 
 pub(super) struct Blocked {
-    by_depth: BTreeMap<u16, u32>,
+    by_depth: BTreeMap<u32, u32>,
     count: u32,
     least_limit: u32,
     limit: u32,
@@ -59,7 +59,7 @@ impl Blocked {
         }
     }
 
-    pub fn add(&mut self, depth: u16) -> BlockedPeriod {
+    pub fn add(&mut self, depth: u32) -> BlockedPeriod {
         *self.by_depth.entry(depth).or_default() += 1;
         self.count += 1;
         self.periods += 1;
@@ -77,7 +77,7 @@ impl Blocked {
         self.limit = self.limit.min(self.least_limit + 2 * self.count);
     }
 
-    pub fn holds_back(&self, depth: u16) -> bool {
+    pub fn holds_back(&self, depth: u32) -> bool {
         self.count >= self.limit && self.by_depth.range(depth..).map(|(_, count)| count).sum::<u32>() >= self.limit
     }
 
@@ -86,12 +86,12 @@ impl Blocked {
     }
 
     /// Nothing else keeps a task of this depth from starting.
-    pub fn note_held(&mut self, now: Time, depth: u16) {
+    pub fn note_held(&mut self, now: Time, depth: u32) {
         let until = now + self.max_wait();
         self.held.get_or_insert(Held { depth, until, first_period: self.periods, answers: 0 });
     }
 
-    pub fn note_started(&mut self, depth: u16) {
+    pub fn note_started(&mut self, depth: u32) {
         if self.held.take_if(|held| depth <= held.depth).is_some() {
             self.busy_rounds = 0;
         }

@@ -326,7 +326,7 @@ impl Local {
 
     /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper work item, so such
     /// a one starts even if the node is overcommitted.
-    pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u16) -> Option<TaskId> {
+    pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u32) -> Option<TaskId> {
         let debt = (-self.load.free.cpu).max(0);
         self.set_lent(lender, true);
         self.load.free.cpu += debt;
@@ -337,7 +337,7 @@ impl Local {
         started
     }
 
-    fn start_from(&mut self, now: Time, least_depth: u16) -> Option<TaskId> {
+    fn start_from(&mut self, now: Time, least_depth: u32) -> Option<TaskId> {
         let Choice { key, end, backfills_until } = self.choose(now, least_depth)?;
         let work_item = self.pop_with(&key, |queue| {
             queue.served_at = now;
@@ -471,7 +471,7 @@ impl Local {
     }
 
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, task: TaskId, depth: u16) -> BlockedPeriod {
+    pub fn block(&mut self, task: TaskId, depth: u32) -> BlockedPeriod {
         if is_coreless(self.set_lent(task, true)) {
             self.pace.note_stopped();
         }

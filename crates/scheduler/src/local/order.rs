@@ -145,14 +145,14 @@ impl Local {
         if 2 * held > all { (held / 3).min(OVERSUBSCRIBED_TASK_CPU) } else { 0 }
     }
 
-    fn is_held_back(&self, (shape, _, program): &Key, depth: u16) -> bool {
+    fn is_held_back(&self, (shape, _, program): &Key, depth: u32) -> bool {
         shape.class == Class::Task
             && self.blocked.holds_back(depth)
             && self.shares.of(*program).is_some_and(|share| share.blocked >= FEW_BLOCKED)
     }
 
     /// Of the work items that are at least so deep.
-    pub(super) fn choose(&mut self, now: Time, least_depth: u16) -> Option<Choice> {
+    pub(super) fn choose(&mut self, now: Time, least_depth: u32) -> Option<Choice> {
         self.pace.poll(now);
         self.blocked.poll(now);
         self.retry_at.take_if(|at| *at <= now);

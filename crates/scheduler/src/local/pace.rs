@@ -10,7 +10,7 @@ use upwell_protocol::{Duration, Time};
 const MOMENT: Duration = Duration::from_millis(50);
 const SLOTS_BEYOND_CORES: usize = 2;
 /// A driver's tasks and their children may be many, but are no deep tree.
-const LEAST_DEPTH: u16 = 2;
+const LEAST_DEPTH: u32 = 2;
 
 pub(super) struct Pace {
     slots: usize,
@@ -31,7 +31,7 @@ impl Pace {
         self.taken.len() >= self.slots
     }
 
-    pub fn note_started(&mut self, now: Time, depth: u16) {
+    pub fn note_started(&mut self, now: Time, depth: u32) {
         self.taken.extend((depth >= LEAST_DEPTH).then_some(now + MOMENT));
     }
 

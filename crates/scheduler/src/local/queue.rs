@@ -18,7 +18,7 @@ const LONGEST_TIME_SLICE: Duration = Duration::from_millis(10);
 /// on the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
-    levels: BTreeMap<u16, Level>,
+    levels: BTreeMap<u32, Level>,
     pub len: u32,
     /// About how long each of the latest work items will run.
     pub run_time: Duration,
@@ -44,7 +44,7 @@ pub struct Arrival {
     pub program: CallerId,
     pub shape: Shape,
     pub function: Function,
-    pub depth: u16,
+    pub depth: u32,
     pub run_time: RunTime,
     /// Of its large arguments, if it has waited here for them.
     pub fetched_bytes: u64,
@@ -68,7 +68,7 @@ impl Queue {
     }
 
     /// Where one more work item is to be put.
-    pub fn admit(&mut self, depth: u16) -> &mut Level {
+    pub fn admit(&mut self, depth: u32) -> &mut Level {
         self.len += 1;
         self.levels.entry(depth).or_default()
     }
@@ -160,7 +160,7 @@ impl Queue {
         self.levels.values().next().expect("an empty queue is removed").oldest().1
     }
 
-    pub fn depth_at(&self, end: End) -> u16 {
+    pub fn depth_at(&self, end: End) -> u32 {
         let level = match end {
             End::Shallowest => self.levels.first_key_value(),
             End::Oldest => self.levels.iter().min_by_key(|(_, level)| level.oldest().0),

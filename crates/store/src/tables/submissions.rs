@@ -136,7 +136,7 @@ fn ask_registry(d: &mut Delivery, id: TaskId, question: ShardMessage) {
     d.send(d.tables.registry, question);
 }
 
-fn add_work_item(d: &mut Delivery, spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) {
+fn add_work_item(d: &mut Delivery, spec: Arc<Spec>, depth: u32, is_detached: bool, rests_on: Lsn) {
     let (id, tables) = (spec.id, &mut *d.tables);
     // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
     let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));

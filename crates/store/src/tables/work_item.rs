@@ -33,7 +33,7 @@ pub struct WorkItem {
     /// for.
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
     /// How many work items lie between this one and a driver.
-    pub depth: u16,
+    pub depth: u32,
     /// It is a detached actor, or descends from one or from another program's actor, so it is not stopped with its
     /// program.
     pub is_detached: bool,
@@ -134,7 +134,7 @@ pub enum Answer {
 }
 
 impl WorkItem {
-    pub(super) fn new(spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) -> Self {
+    pub(super) fn new(spec: Arc<Spec>, depth: u32, is_detached: bool, rests_on: Lsn) -> Self {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();

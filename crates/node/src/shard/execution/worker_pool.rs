@@ -40,7 +40,7 @@ pub(crate) struct CpuLoan {
     /// The latest in which there were any.
     blocked_period: BlockedPeriod,
     /// How many tasks lie between its driver and it.
-    depth: u16,
+    depth: u32,
     /// The last work item that was started on its CPU while it polled.
     borrower: Option<TaskId>,
     /// Its job is parked, which counts as one more such read.
@@ -48,11 +48,11 @@ pub(crate) struct CpuLoan {
 }
 
 impl CpuLoan {
-    pub fn at_depth(depth: u16) -> Self {
+    pub fn at_depth(depth: u32) -> Self {
         CpuLoan { depth, ..CpuLoan::default() }
     }
 
-    pub fn depth(&self) -> u16 {
+    pub fn depth(&self) -> u32 {
         self.depth
     }
 

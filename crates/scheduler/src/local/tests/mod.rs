@@ -9,7 +9,7 @@ use crate::OVERDUE;
 
 const PROGRAM: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
-fn arrival(work_item: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
+fn arrival(work_item: TaskId, shape: Shape, depth: u32, takes: Duration) -> Arrival {
     let (function, run_time) = (Function::default(), takes.into());
     Arrival { work_item, program: PROGRAM, shape, function, depth, run_time, fetched_bytes: 0 }
 }
@@ -375,7 +375,7 @@ fn a_nodes_own_brief_tasks_go_ahead_of_a_spill_batch() {
 }
 
 /// Starts all that can start, and has each block at once.
-fn start_and_block(local: &mut Local, now: Time, depth: u16) -> usize {
+fn start_and_block(local: &mut Local, now: Time, depth: u32) -> usize {
     std::iter::from_fn(|| local.start(now).map(|work_item| local.block(work_item, depth))).count()
 }
 
