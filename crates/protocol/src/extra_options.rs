@@ -85,6 +85,8 @@ impl ExtraOptions {
 /// Each item has three objects. They start at 2, so that a submission's results are never followed directly by one.
 const FIRST_STREAM_INDEX: u32 = 2;
 const OBJECTS_PER_ITEM: u32 = 3;
+/// The IDs of a few more would not fit an index.
+pub const MAX_ITEMS: u32 = 1_400_000_000;
 
 /// What an object of a submission that streams is, with the index of its item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use crate::jobs::JobNews;
 use crate::session::{Notice, Op, Request};
-use crate::{CallerId, Kind, ObjectId, Resources, Spec, TaskId, Value};
+use crate::{CallerId, Kind, MAX_ITEMS, ObjectId, Resources, Spec, TaskId, Value, Yield};
 
 /// Each result takes a place in its shard's tables as soon as it is submitted.
 pub const MAX_RETURNS: u32 = 1 << 20;
@@ -58,6 +58,7 @@ impl Request {
                 (1..=crate::appends::MAX_APPEND_BYTES).contains(&append.bytes.len()),
                 Invalid::Other("an append is empty, or too large"),
             )?,
+            Op::Yield(yielded) => yielded.validate()?,
             Op::Hold(objects) => holdable(objects)?,
             Op::Notify { notice: Notice::Job(note), .. } if let JobNews::Runs(result) = note.news => {
                 readable(&[result])?
@@ -76,6 +77,13 @@ impl Request {
             }
             holdable(&value.refs)
         })
+    }
+}
+
+impl Yield {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        let fits = self.index < MAX_ITEMS || (self.index == MAX_ITEMS && self.item.is_none());
+        require(fits, Invalid::Other("a generator may yield 1.4 billion items at most; call it again for more"))
     }
 }
 

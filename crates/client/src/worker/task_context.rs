@@ -96,8 +96,10 @@ impl TaskContext<'_> {
         let item = item.map(|item| submitter.stage(host, item, || own, &mut blobs)).transpose()?;
         let digest = Hash::from(so_far).then(own).into();
         let fingerprint = *own.0.first_chunk().expect("a digest is longer");
+        let yielded = Yield { index, item, digest, fingerprint };
+        yielded.validate()?;
         let mut state = submitter.exchange.wait(host, Want::Room, None)?;
-        state.speak().send(Some(step), false, Op::Yield(Yield { index, item, digest, fingerprint }), blobs);
+        state.speak().send(Some(step), false, Op::Yield(yielded), blobs);
         state.session.write(Urgency::Soon);
         Ok(digest)
     }
