@@ -18,9 +18,12 @@ const SEES_MARKER: u8 = EXACT_RERUNS + 1;
 /// A step that has very many retries does not wait for the last before it forgets more than its tail.
 const MAX_RETRIES_ON_TAIL: u32 = 10;
 
-/// A work item whose workers are killed so often before any step finishes may be the cause, as by the memory that it
+/// A work item whose workers are killed so often before it gets any further may be the cause, as by the memory that it
 /// takes.
 const MAX_DEATHS_ON_CHAIN: u32 = 64;
+/// An actor that is killed when it is whole may need a pause or another machine, but its chain is not to blame.
+const MAX_DEATHS_AT_REST: u32 = 8;
+const COUNTS_IN_A_ROW_SINCE: u32 = 39;
 
 /// How a worker died.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,15 +57,21 @@ pub(super) struct Deaths {
 }
 
 impl Deaths {
+    fn is_passed_by(self, outputs: u64) -> bool {
+        outputs > self.furthest && !self.has_gone_back
+    }
+
     fn after(self, outputs: u64) -> Self {
-        let is_progress = outputs > self.furthest && !self.has_gone_back;
-        if is_progress { Deaths { furthest: outputs, ..Deaths::default() } } else { self }
+        if self.is_passed_by(outputs) { Deaths { furthest: outputs, ..Deaths::default() } } else { self }
     }
 }
 
 pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }: Crash) {
     let work_item = d.tables.work_items.named(id);
     work_item.count_restart();
+    if d.tables.format >= COUNTS_IN_A_ROW_SINCE {
+        work_item.crashes = work_item.crashes.min(most_in_a_row(work_item, &during));
+    }
     if work_item.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
@@ -110,6 +119,19 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
         strike(d, StepId { work_item: id, index }, outputs, may_blame_inputs);
     }
     waypoints::give_way_to_replay(d.tables, id);
+}
+
+/// How many earlier deaths may still count against it.
+fn most_in_a_row(work_item: &WorkItem, during: &During) -> u32 {
+    let has_got_further = |(index, outputs): &(u64, u64)| {
+        let deaths = work_item.extension.as_ref().and_then(|extension| extension.deaths.get(index));
+        work_item.is_open(*index) && deaths.copied().unwrap_or_default().is_passed_by(*outputs)
+    };
+    match during {
+        During::Steps(steps) if steps.iter().any(has_got_further) => 0,
+        During::Rest => MAX_DEATHS_AT_REST,
+        During::Steps(_) | During::Recovery => u32::MAX,
+    }
 }
 
 /// A process that has ended itself once may have had bad luck. If it does so again and has got no further, the cause

@@ -44,7 +44,7 @@ pub struct WorkItem {
     /// How often its owner had been taken over when it was made.
     pub(super) takeovers_at_birth: u32,
     pub last_move: Option<MoveReason>,
-    /// How often its worker has died since it last finished a step.
+    /// How often its worker has died since it last got any further.
     pub(super) crashes: u32,
     pub(super) is_suspect: bool,
     #[serde(with = "super::extension::stored")]
