@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorOptions, Failure, GroupId, Kind, Lsn, ObjectId, ShardId, Spec, TaskId, Value};
 
+use super::places::Places;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Actor {
     /// The constructor's spec, without its arguments.
@@ -31,6 +33,9 @@ pub struct Actor {
     pub(super) upset_at: Lsn,
     /// The shards that forward shard messages to this actor.
     pub(super) trail: Vec<ShardId>,
+    /// Of its steps.
+    #[serde(skip)]
+    pub(super) places: Places,
 }
 
 /// A call's place among those that one shard sends to one actor. A shard forgets an actor when it holds it no longer,
@@ -73,6 +78,7 @@ impl Actor {
             early: BTreeMap::new(),
             fences: Vec::new(),
             upset_at: Lsn(0),
+            places: Places::default(),
             trail: Vec::new(),
         }
     }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Map, ObjectId, Set, Spec, TaskId};
 
+use super::places::Places;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct CallQueues {
     /// By the calling work item, or by a stand-in ID for a lease, and then by actor.
@@ -21,6 +23,11 @@ struct CallQueue {
     unsent: VecDeque<Unsent>,
     unfinished: u32,
     last: TaskId,
+    /// How many have left `unsent` since `places` was begun.
+    #[serde(skip)]
+    sent: u64,
+    #[serde(skip)]
+    places: Places,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,8 +48,8 @@ impl CallQueues {
         let spec = &call.spec;
         self.call_queue_of.insert(spec.id, (caller, actor));
         let call_queue = self.call_queues.entry(caller).or_default().entry(actor);
-        let call_queue =
-            call_queue.or_insert_with(|| CallQueue { unsent: VecDeque::new(), unfinished: 0, last: spec.id });
+        let (unsent, unfinished, sent, places) = Default::default();
+        let call_queue = call_queue.or_insert(CallQueue { unsent, unfinished, last: spec.id, sent, places });
         (call_queue.unfinished, call_queue.last) = (call_queue.unfinished + 1, spec.id);
         call_queue.unsent.push_back(call);
     }
@@ -54,7 +61,10 @@ impl CallQueues {
 
     pub fn unsent_mut(&mut self, call: TaskId) -> Option<&mut Unsent> {
         let (caller, actor) = self.find(call)?;
-        self.call_queues.get_mut(&caller)?.get_mut(&actor)?.unsent.iter_mut().find(|unsent| unsent.spec.id == call)
+        let CallQueue { unsent, sent, places, .. } = self.call_queues.get_mut(&caller)?.get_mut(&actor)?;
+        let place =
+            places.find(call, *sent..*sent + unsent.len() as u64, |at| unsent[(at - *sent) as usize].spec.id)?;
+        unsent.get_mut((place - *sent) as usize)
     }
 
     /// The first in line, if `call` is yet to be sent.
@@ -70,7 +80,8 @@ impl CallQueues {
     }
 
     pub fn pop_if(&mut self, caller: TaskId, actor: ActorId, is_ready: impl FnOnce(TaskId) -> bool) -> Option<Unsent> {
-        self.call_queues.get_mut(&caller)?.get_mut(&actor)?.unsent.pop_front_if(|call| is_ready(call.spec.id))
+        let call_queue = self.call_queues.get_mut(&caller)?.get_mut(&actor)?;
+        call_queue.unsent.pop_front_if(|call| is_ready(call.spec.id)).inspect(|_| call_queue.sent += 1)
     }
 
     /// Returns the actor, if `task` was a call.

@@ -52,11 +52,10 @@ pub(super) fn arrive(d: &mut Delivery, work_item: TaskId, cancel: Cancel) {
 }
 
 /// The work item's step that is meant, if it is open and is no constructor.
-fn find(d: &Delivery, work_item: TaskId, cancel: Cancel) -> Option<StepId> {
-    let here = d.tables.work_item(work_item).filter(|here| here.actor.is_none() || work_item != cancel.task)?;
-    let mut steps = here.indices().rev().filter_map(|index| Some((index, here.step(index)?)));
-    let (index, step) = steps.find(|(_, step)| step.spec.id == cancel.task)?;
-    (step.progress == Progress::Open).then_some(StepId { work_item, index })
+fn find(d: &mut Delivery, work_item: TaskId, cancel: Cancel) -> Option<StepId> {
+    let here = d.tables.work_items.get_mut(&work_item).filter(|it| it.actor.is_none() || work_item != cancel.task)?;
+    let index = here.index_of(cancel.task)?;
+    here.is_open(index).then_some(StepId { work_item, index })
 }
 
 pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {

@@ -34,6 +34,7 @@ mod names;
 mod objects;
 pub mod orphan_sets;
 mod output_snapshots;
+mod places;
 mod progress;
 mod record;
 mod ref_batch;

@@ -187,6 +187,15 @@ impl WorkItem {
         }
     }
 
+    /// That of the step which has this ID.
+    pub(super) fn index_of(&mut self, task: TaskId) -> Option<u64> {
+        let (indices, id_at) = (self.indices(), |index| self.steps[(index - self.cut) as usize].spec.id);
+        match &mut self.actor {
+            Some(actor) => actor.places.find(task, indices, id_at),
+            None => indices.into_iter().find(|index| id_at(*index) == task),
+        }
+    }
+
     pub fn background(&self) -> Option<&Background> {
         self.extension.as_ref()?.background.as_deref()
     }
@@ -385,6 +394,7 @@ impl WorkItem {
         self.steps.retain(|step| step.progress == Progress::Open);
         self.steps.push_front(Step::new(constructor.expect("such an actor keeps its constructor"), lsn));
         self.cut = 0;
+        self.actor.iter_mut().for_each(|actor| actor.places = Default::default());
         if let Some(extension) = &mut self.extension {
             extension.renumber(&open);
         }
