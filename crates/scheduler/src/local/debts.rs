@@ -2,9 +2,10 @@
 //!
 //! Such an actor starts even on a full node, and always leaves tasks a core, or a run that filled its cluster would stop
 //! for good on losing a machine. What it lacks is *owed* to it, and it gets that as other actors end. New actors may not
-//! have what is owed, unless a machine is missing: they too may be what the run needs to go on.
+//! have what is owed, since its actor will soon be moved to where there is room. But they may if a machine is missing, or
+//! that actor cannot be moved: they too may be what the run needs to go on.
 
-use upwell_protocol::{Resources, TaskId, UNIT};
+use upwell_protocol::{Class, Resources, TaskId, UNIT};
 
 use super::Local;
 
@@ -57,9 +58,16 @@ impl Local {
         self.total_debts();
     }
 
+    /// Tells which of the actors that are owed anything will stay here, whatever room there is elsewhere.
+    pub fn set_staying(&mut self, stays: impl Fn(TaskId) -> bool) {
+        let is_displaced = |actor| self.taken_by(actor).is_some_and(|it| it.class == Class::DisplacedActor);
+        self.staying = self.debts.keys().copied().filter(|actor| is_displaced(*actor) && stays(*actor)).collect();
+        self.total_debts();
+    }
+
     fn total_debts(&mut self) {
-        let owed_cpu = self.debts.values().sum();
-        self.load.strain.owed_cpu = owed_cpu;
-        self.load.strain.withheld_cpu = if self.is_machine_missing { 0 } else { owed_cpu };
+        let withheld = self.debts.iter().filter(|(actor, _)| !self.is_machine_missing && !self.staying.contains(actor));
+        self.load.strain.withheld_cpu = withheld.map(|(_, cpu)| cpu).sum();
+        self.load.strain.owed_cpu = self.debts.values().sum();
     }
 }

@@ -17,7 +17,7 @@ mod spillback;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{
     BundleSlot, CallerId, Class, Duration, GroupId, Line, Load, Outlook, Resources, Shape, TaskId, Time, UNIT, Want,
@@ -99,6 +99,8 @@ pub struct Local {
     debts: BTreeMap<TaskId, i64>,
     /// The same for a parked job's actors, once that goes on.
     lent_by_actors: BTreeMap<TaskId, i64>,
+    /// Those with debts that cannot be moved.
+    staying: BTreeSet<TaskId>,
     is_machine_missing: bool,
     claims: BTreeMap<Claimant, Claim>,
     /// The claims are not reviewed before this.
@@ -140,6 +142,7 @@ impl Local {
             shares: Shares::default(),
             debts: BTreeMap::new(),
             lent_by_actors: BTreeMap::new(),
+            staying: BTreeSet::new(),
             is_machine_missing: false,
             claims: BTreeMap::new(),
             look_at: Time(0),

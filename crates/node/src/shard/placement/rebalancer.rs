@@ -98,6 +98,11 @@ impl Rebalancer {
         if self.look_at <= cx.now {
             self.look_at = cx.now + LOOK_GAP;
             self.look(cx, shard_log, executor);
+            executor.worker_pool.local.set_staying(|actor| {
+                self.staying.contains_key(&actor)
+                    || executor.instances.get(&actor).is_some_and(|it| it.traffic.is_popular(cx.now))
+                    || shard_log.tables().work_item(actor).is_some_and(|it| it.has_state() && !can_move(shard_log, it))
+            });
         }
         while let Some((actor, (to, until))) = self.take_settled(cx.now, executor) {
             let Some(instance) = executor.instances.get_mut(&actor) else { continue };

@@ -103,6 +103,10 @@ fn the_core_that_displaced_actors_leave_to_tasks_is_not_for_new_actors_unless_a_
     local.set_machine_missing(true);
     assert_eq!(local.load().vacant().cpu, UNIT);
     local.set_machine_missing(false);
+    local.set_staying(|_| true);
+    assert_eq!(local.load().vacant().cpu, UNIT);
+    local.set_staying(|_| false);
+    assert_eq!(local.load().vacant().cpu, 0);
     local.stop(work_item(0));
     assert_eq!((local.load().strain.owed_cpu, local.load().free.cpu), (0, UNIT));
     assert_eq!(local.start(Time(0)), Some(work_item(2)));
