@@ -295,7 +295,7 @@ impl Local {
 
     fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_forwarded_task: bool) {
         let Arrival { work_item, program, shape, function, depth, run_time, fetched_bytes } = arrival;
-        let queue = self.queue_for(now, (shape, mobility, program), run_time);
+        let queue = self.queue_for(now, work_item, (shape, mobility, program), run_time);
         queue.has_forwarded_tasks = is_forwarded_task;
         queue.refetch_time = fetch_time(fetched_bytes).min(RELUCTANCE);
         queue.note_run_time(run_time);
@@ -303,12 +303,13 @@ impl Local {
         self.load.queued += 1;
     }
 
-    fn queue_for(&mut self, now: Time, key: Key, run_time: RunTime) -> &mut Queue {
-        let rounded = self.rounded(&key);
-        let is_rounded = rounded.is_some();
-        let key = (rounded.unwrap_or(key.0), key.1, key.2);
+    fn queue_for(&mut self, now: Time, work_item: TaskId, mut key: Key, run_time: RunTime) -> &mut Queue {
+        let asked = self.rounded(&key).map(|rounded| std::mem::replace(&mut key.0, rounded).resources);
         let queue = self.queues.entry(key).or_insert_with(|| Queue::new(now, run_time));
-        queue.is_rounded |= is_rounded;
+        if let Some(asked) = asked {
+            queue.least = Some(queue.least.as_ref().unwrap_or(&asked).clone().at_most(&asked));
+            queue.asked.insert(work_item, asked);
+        }
         queue
     }
 
@@ -342,7 +343,7 @@ impl Local {
 
     fn start_from(&mut self, now: Time, least_depth: u32) -> Option<TaskId> {
         let Choice { key, end, backfills_until } = self.choose(now, least_depth)?;
-        let work_item = self.pop_with(&key, |queue| {
+        let (work_item, asked) = self.pop_with(&key, |queue| {
             queue.served_at = now;
             queue.pop_next(now, end)
         })?;
@@ -350,6 +351,7 @@ impl Local {
         self.spillback.note_started();
         self.fullness.note_started();
         let (mut taken, _, program) = key;
+        taken.resources = asked.unwrap_or(taken.resources);
         if taken.class == Class::DisplacedActor {
             taken.resources.cpu = self.borrow_cpu(work_item, taken.resources.cpu);
         }
@@ -366,7 +368,8 @@ impl Local {
 
     /// Takes a program's next work item of this shape if it is `wanted`, to run on what another work item has taken.
     pub fn take_next(&mut self, shape: &Shape, program: CallerId, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
-        let mut alike = self.queues.iter_mut().filter(|(key, _)| key.2 == program && key.0 == *shape);
+        let mut alike =
+            self.queues.iter_mut().filter(|(key, queue)| key.2 == program && key.0 == *shape && queue.asked.is_empty());
         let (work_item, emptied) =
             alike.find_map(|(key, queue)| Some((queue.pop_if(&wanted)?, (queue.len == 0).then(|| key.clone()))))?;
         self.spillback.note_started();
@@ -379,7 +382,7 @@ impl Local {
     /// Returns a work item that was taken to the head of its queue.
     pub fn put_back(&mut self, now: Time, arrival: Arrival, mobility: Mobility) {
         let Arrival { work_item, program, shape, function, depth, .. } = arrival;
-        let queue = self.queue_for(now, (shape, mobility, program), RunTime::default());
+        let queue = self.queue_for(now, work_item, (shape, mobility, program), RunTime::default());
         queue.admit(depth).put_back(now, work_item, function);
         self.load.queued += 1;
     }
@@ -574,7 +577,7 @@ impl Local {
         let key = alike.find(|(key, queue, at)| is_willing(key, queue, *at))?.0.clone();
         drop(alike);
         self.spillback.note_passed();
-        self.pop_with(&key, Queue::pop_shallowest)
+        self.pop_with(&key, Queue::pop_shallowest).map(|(work_item, _)| work_item)
     }
 
     /// Gives up every waiting work item that could run elsewhere.
@@ -594,14 +597,20 @@ impl Local {
         work_items
     }
 
-    fn pop_with(&mut self, key: &Key, pop: impl FnOnce(&mut Queue) -> Option<TaskId>) -> Option<TaskId> {
+    /// With what it has asked for, if that is less than the key says.
+    fn pop_with(
+        &mut self,
+        key: &Key,
+        pop: impl FnOnce(&mut Queue) -> Option<TaskId>,
+    ) -> Option<(TaskId, Option<Resources>)> {
         let queue = self.queues.get_mut(key)?;
         let work_item = pop(queue)?;
+        let asked = queue.asked.remove(&work_item);
         if queue.len == 0 {
             self.remove_queue(key);
         }
         self.load.queued -= 1;
-        Some(work_item)
+        Some((work_item, asked))
     }
 
     fn remove_queue(&mut self, key: &Key) -> Queue {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{CallerId, Duration, Shape, SpillBatch, TaskId, Time};
+use upwell_protocol::{CallerId, Duration, Resources, Shape, SpillBatch, TaskId, Time};
 
 use super::level::{Function, Level};
 use crate::RunTime;
@@ -33,8 +33,10 @@ pub(super) struct Queue {
     /// The latest work item is another node's spillback. Nodes that evened out such queues would all pick the same
     /// short one.
     pub has_forwarded_tasks: bool,
-    /// Some have asked for less than its shape says: see [`super::rounding`].
-    pub is_rounded: bool,
+    /// The least that any has asked for, if that is less than its shape says: see [`super::rounding`].
+    pub least: Option<Resources>,
+    /// What each of those has asked for.
+    pub asked: BTreeMap<TaskId, Resources>,
 }
 
 /// A work item that is to wait for a node's resources.

@@ -538,7 +538,7 @@ impl Placer {
             self.stranded.pop_first();
             self.place_since(cx, shard_log, executor, work_item, since);
         }
-        for task in executor.worker_pool.local.surrender_overstated() {
+        for task in executor.worker_pool.local.surrender_overstated(cx.now) {
             self.place(cx, shard_log, executor, task);
         }
         self.starvation.poll(cx, shard_log, executor);

@@ -113,7 +113,7 @@ fn the_core_that_displaced_actors_leave_to_tasks_is_not_for_new_actors_unless_a_
 }
 
 #[test]
-fn tasks_that_each_ask_for_another_amount_share_queues_and_have_at_least_that() {
+fn tasks_that_each_ask_for_another_amount_share_queues_and_take_just_that() {
     let memory = |amount| Resources { cpu: 0, other: [("memory".into(), amount)].into() };
     let (mut local, all) = (Local::new(memory(64 << 30)), 64 << 30);
     let asks = |position: u64| all - (position as i64) * 6_000_001;
@@ -125,12 +125,32 @@ fn tasks_that_each_ask_for_another_amount_share_queues_and_have_at_least_that() 
     for _ in 0..5_000 {
         let task = local.start(Time(0)).unwrap();
         let (asked, taken) = (asks(task.position), local.taken_by(task).unwrap().resources.other["memory"]);
-        assert!((asked..asked + asked / 16).contains(&taken), "{asked} {taken}");
+        assert_eq!(taken, asked);
         local.stop(task);
     }
-    assert_eq!(local.surrender_overstated(), []);
+    assert_eq!(local.surrender_overstated(Time(0)), []);
     local.load.shrink(&memory(1));
-    assert!(local.surrender_overstated().contains(&work_item(1)));
+    assert!(local.surrender_overstated(Time(0)).contains(&work_item(1)));
+}
+
+#[test]
+fn a_task_whose_own_amount_has_come_free_does_not_wait_for_its_rounded_one() {
+    let slots = |amount| Resources { cpu: 0, other: [("slots".into(), amount)].into() };
+    let mut local = Local::new(slots(1_000));
+    let push = |local: &mut Local, now, amount: i64| {
+        let shape = Shape { resources: slots(amount), ..one_cpu(Class::Task) };
+        local.push(now, arrival(work_item(amount as u64), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
+    };
+    for amount in [510, 100] {
+        push(&mut local, Time(0), amount);
+        local.start(Time(0)).unwrap();
+    }
+    (600..610).chain([490]).for_each(|amount| push(&mut local, Time(0), amount));
+    local.stop(work_item(100));
+    let later = Time(0) + Duration::from_secs(1);
+    assert_eq!((local.start(later), local.surrender_overstated(later)), (None, vec![work_item(490)]));
+    push(&mut local, later, 490);
+    assert_eq!(local.start(later), Some(work_item(490)));
 }
 
 #[test]
