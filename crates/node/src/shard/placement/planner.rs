@@ -19,6 +19,11 @@ use crate::shard::log::ShardLog;
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 /// ...to this.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// A survey looks at each waiting group. So that they take only a share of the node's time, the next waits this long for
+/// each.
+const PAUSE_PER_GROUP: Duration = Duration::from_micros(10);
+/// A survey remembers so many kinds of group that it has found no room for.
+const MAX_MISFITS: usize = 8;
 /// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for
 /// this long, all but the first give up the rest.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
@@ -43,6 +48,8 @@ pub(crate) struct Planner {
     /// `None` during a survey, and while no group is displaced or would fit even an empty cluster.
     survey_at: Option<Time>,
     pause: Duration,
+    /// None begins before this.
+    rests_until: Time,
     prospects: Prospects,
     searches: Searches,
     /// The groups of which it is not known yet whether they would fit an empty cluster, and since when.
@@ -106,7 +113,7 @@ impl Planner {
         if self.searches.poll(cx.now) {
             self.look_later(cx.now);
         }
-        if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
+        if self.survey_at.take_if(|at| self.rests_until.max(*at) <= cx.now).is_some() {
             self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
             let groups = shard_log.tables().groups();
             self.returning.retain(|group| groups.asked(*group).next().is_some());
@@ -152,6 +159,7 @@ impl Planner {
                 self.prospects.note_planned(spec, &[(index, node)]);
             }
         }
+        let mut misfits = Vec::new();
         for group in waiting {
             let groups = shard_log.tables().groups();
             let was_whole = groups.was_whole(group);
@@ -176,6 +184,14 @@ impl Planner {
                 continue;
             }
             let layout = groups.layout(group, spec);
+            let is_new = !was_whole && layout.iter().all(Option::is_none);
+            // The room only shrinks as a survey goes on.
+            let is_misfit = is_new && misfits.contains(spec);
+            if is_misfit && self.survey_at.is_some() && self.prospects.is_behind(group) {
+                self.waiting.insert(group);
+                undecided.extend(self.undecided.get(&group).map(|since| (group, *since)));
+                continue;
+            }
             let in_free_room = arrange(spec, &layout, &mut rooms, &mut self.searches)
                 .inspect(|it| self.prospects.note_planned(spec, it));
             let must_save_up = in_free_room.is_none();
@@ -203,6 +219,9 @@ impl Planner {
                 continue;
             }
             self.waiting.insert(group);
+            if is_new && !is_misfit && misfits.len() < MAX_MISFITS && self.prospects.is_overdue(cx.now, group) {
+                misfits.push(spec.clone());
+            }
             let holds_bundles = layout.iter().any(Option::is_some);
             let doubts = self.searches.undecided();
             if self.survey_at.is_some() && !holds_bundles && !self.undecided.contains_key(&group) {
@@ -241,6 +260,7 @@ impl Planner {
         }
         (self.broken, self.undecided) = (broken, undecided);
         self.searches.forget_unasked();
+        self.rests_until = cx.now + (PAUSE_PER_GROUP * self.waiting.len() as u32).min(MAX_PAUSE);
     }
 
     fn warn_of(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, verdict: &'static str) {
@@ -258,6 +278,6 @@ impl Planner {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.survey_at, self.searches.deadline()])
+        earliest([self.survey_at.map(|at| at.max(self.rests_until)), self.searches.deadline()])
     }
 }

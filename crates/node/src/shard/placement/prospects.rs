@@ -76,6 +76,16 @@ impl Prospects {
         self.watched_since.contains_key(&group)
     }
 
+    /// Whether it has waited for long enough to count on room that changes hands.
+    pub fn is_overdue(&self, now: Time, group: GroupId) -> bool {
+        self.watched_since.get(&group).is_some_and(|since| now - *since >= OVERDUE)
+    }
+
+    /// Whether it is watched, and it is another's turn.
+    pub fn is_behind(&self, group: GroupId) -> bool {
+        self.is_watching(group) && self.turns.front() != Some(&group)
+    }
+
     fn take(
         &mut self,
         cx: &Context,
