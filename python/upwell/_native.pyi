@@ -1667,6 +1667,10 @@ class Capturer:
         """Whether the cluster saves anything."""
 
     @property
+    def dropped_bytes(self) -> int:
+        """Of all the large values that it has read or put, and has no refs to any more."""
+
+    @property
     def made(self) -> int:
         """How many things the session has named."""
 

@@ -196,6 +196,7 @@ impl Session {
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
         let object = self.put_as(host, Purpose::Shown, payload, self.submitter.digest(host, payload))?;
         object.note_contents(payload.refs.iter().copied());
+        self.lease.note_size(object.id(), payload.size_bytes());
         Ok(object)
     }
 
@@ -306,6 +307,7 @@ impl Session {
     }
 
     fn open_value(&self, object: ObjectId, delivery: Delivery) -> Result<Outcome, Error> {
+        self.lease.note_size(object, delivery.body.as_ref().map_or(0, |body| body.len()));
         let outcome = self.open(delivery)?;
         self.lease.note_contents(object, outcome.iter().flat_map(|value| &value.refs).map(Ref::id));
         Ok(outcome)

@@ -74,6 +74,11 @@ impl Capturer {
     }
 
     #[getter]
+    fn dropped_bytes(&self) -> u64 {
+        self.client().dropped_bytes()
+    }
+
+    #[getter]
     fn made(&self) -> PyResult<u64> {
         self.client().made().or_raise()
     }

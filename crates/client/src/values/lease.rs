@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use upwell_protocol::{Map, ObjectId, Set};
+use upwell_protocol::{INLINE_LIMIT_BYTES, Map, ObjectId, Set};
 
 use super::abandoned::Abandoned;
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
@@ -36,6 +36,8 @@ struct Holds {
     /// Those that have refs, and that only a step holds.
     borrowed: Set<ObjectId>,
     abandoned: Abandoned,
+    /// Of all the large values that have lost their last refs.
+    dropped_bytes: u64,
 }
 
 #[derive(Default)]
@@ -49,6 +51,8 @@ struct Count {
     is_unswept: bool,
     /// It is an actor, and these values have a handle to it.
     carriers: Vec<ObjectId>,
+    /// Of its value, if that is large and has been read or put.
+    size_bytes: u64,
 }
 
 /// An object's ID, and a share in the lease's hold on it, unless a step holds it instead.
@@ -179,6 +183,17 @@ impl Lease {
         self.ring_for(abandoned);
     }
 
+    pub fn note_size(&self, value: ObjectId, size_bytes: usize) {
+        if size_bytes > INLINE_LIMIT_BYTES && self.birthplace.is_here() {
+            self.holds.lock().counts.entry(value).and_modify(|count| count.size_bytes = size_bytes as u64);
+        }
+    }
+
+    /// A step's history keeps such values, until a snapshot takes its place.
+    pub fn dropped_bytes(&self) -> u64 {
+        self.holds.lock().dropped_bytes
+    }
+
     /// A value with these refs inside has been read or put.
     pub fn note_contents(&self, value: ObjectId, refs: impl Iterator<Item = ObjectId>) {
         for actor in refs.filter(|id| id.is_actor() && self.birthplace.is_here()) {
@@ -268,6 +283,9 @@ impl Drop for Ref {
         let holds = &mut *self.lease.holds.lock();
         let count = holds.counts.get_mut(&self.id).expect("a count above zero is never removed");
         count.refs -= 1;
+        if count.refs == 0 {
+            holds.dropped_bytes += mem::take(&mut count.size_bytes);
+        }
         if count.refs == 0 && count.is_scarce {
             holds.abandoned.add(Instant::now(), self.id, mem::take(&mut count.carriers));
             self.lease.ring_for(&holds.abandoned);

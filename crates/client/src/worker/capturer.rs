@@ -82,6 +82,11 @@ impl Capturer<'_> {
         self.0.submitter.saves
     }
 
+    /// Of all the large values that it has read or put, and has no refs to any more.
+    pub fn dropped_bytes(self) -> u64 {
+        self.0.lease.dropped_bytes()
+    }
+
     /// How many things the session has named.
     pub fn made(self) -> Result<u64, Error> {
         Ok(self.0.submitter.exchange.open()?.session.made())

@@ -96,7 +96,7 @@ class Snapshotter:
         self._session = contents.session = session
         self._task_context = TaskContext(session)
         self._writing = Writing(session, self.capturer)
-        self._pace = Pace()
+        self._pace = Pace(self.capturer)
         self._has_no_pickle = False
         self._pickled_s = self._nondeterminism_waits_until_s = 0.0
         self._is_capturing = self._is_writing = self._is_for_nondeterminism = False
@@ -148,7 +148,7 @@ class Snapshotter:
     def stand_down(self) -> None:
         """No image is needed any more, since an actor has been pickled or a task has ended."""
         if self.is_in_use:
-            self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(), None
+            self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(self.capturer), None
             self.is_in_use = self._has_no_pickle = False
             self._nondeterminism_waits_until_s = 0.0
             Nondeterminism.forget_images()
@@ -478,7 +478,7 @@ class Snapshotter:
         if self._step is None or self._step[0] != run.id:
             self._step, self.is_in_use = (run.id, time.monotonic()), True
             if not self._has_no_pickle:
-                self._pace, self._made = Pace(), self.capturer.made
+                self._pace, self._made = Pace(self.capturer), self.capturer.made
                 self._pace.restart()
         is_chosen = actor is not None and actor.settings.checkpoint == "snapshot"
         is_marked = actor is not None and actor.marked_run is run

@@ -7,7 +7,7 @@ import os
 import time
 from collections.abc import Callable
 
-from upwell._native import Checkpoint, read_without_yielding
+from upwell._native import Capturer, Checkpoint, read_without_yielding
 from upwell._worker.checkpoint.image.memory import own_bytes
 from upwell._worker.effects import clocks
 
@@ -32,6 +32,8 @@ _FIRST_RATIO = 8
 _WHOLE_COST_S_PER_BYTE = 2e-9
 _LEAST_ARGS_BYTES, _ARGS_COST_S_PER_BYTE = 64 << 20, 20e-9
 """Every copy of the shard keeps the calls' arguments until the next one. So many call for it, if they cost more."""
+_LEAST_DROPPED_BYTES = 256 << 20
+"""The same for values that only a replay would read again."""
 _RETRY_WORK_S = 5.0
 _MAX_DOUBLINGS = 6
 _LEAST_TICK_S, _TICK_SHARE, _MAX_TICK_S = 0.0001, 0.2, 0.1
@@ -71,7 +73,8 @@ def _queued_s() -> float:
 
 
 class Pace:
-    def __init__(self) -> None:
+    def __init__(self, capturer: Capturer) -> None:
+        self._capturer, self._dropped_bytes = capturer, capturer.dropped_bytes
         self._cpu_s, self._slept_s, self._at_s = 0.0, clocks.slept_s, time.monotonic()
         self._interval_s: float | None = None
         self._owed_s = self._asked_s = 0.0
@@ -85,7 +88,7 @@ class Pace:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
         self._slept_s, self._args_bytes, self._asked_s = clocks.slept_s, Checkpoint.args_bytes(), 0.0
-        self._held_until_s = self._at_s
+        self._held_until_s, self._dropped_bytes = self._at_s, self._capturer.dropped_bytes
 
     def note_snapshot(self) -> None:
         """The next question may be long in coming, and the waits for a core until then are no work."""
@@ -101,7 +104,10 @@ class Pace:
         asked_s, self._asked_s = self._asked_s, waited_s
         if (chosen_s := chosen_interval_s()) is not None:
             return time.monotonic() - self._held_until_s >= chosen_s
-        if is_pressing and self._do_arguments_cost_more():
+        dropped_bytes = self._capturer.dropped_bytes - self._dropped_bytes
+        if self._costs_more_to_keep(dropped_bytes, _LEAST_DROPPED_BYTES) or (
+            is_pressing and self._costs_more_to_keep(Checkpoint.args_bytes() - self._args_bytes, _LEAST_ARGS_BYTES)
+        ):
             return True
         ran_s, queued_s = time.process_time() - self._cpu_s, _queued_s()
         if self._queued_before_s is None:
@@ -116,7 +122,7 @@ class Pace:
             # A crowded node asks seldom, so this may be nearer the right moment than the next chance will be.
             stretch = 1 + (waited_s - asked_s) / waited_s / 2 if waited_s else 1
             return replay_s >= _LEAST_REPLAY_S and work_s * stretch >= self._interval_s
-        self._early_s = max(first_after_s - replay_s, 0) / 2
+        self._early_s = 0 if dropped_bytes else max(first_after_s - replay_s, 0) / 2
         return replay_s >= first_after_s and work_s >= first_image_after_s()
 
     def take_earliness_s(self) -> float:
@@ -133,10 +139,11 @@ class Pace:
         self._interval_s = max((instalment_s + cost_s - owed_s) / _SHARE, _LEAST_WORK_S)
         self.failures, self._follows_whole = 0, is_whole
 
-    def _do_arguments_cost_more(self) -> bool:
-        size_bytes = Checkpoint.args_bytes() - self._args_bytes
+    def _costs_more_to_keep(self, size_bytes: int, least_bytes: int) -> bool:
+        if size_bytes < least_bytes:
+            return False
         cost_s = _WHOLE_COST_S_PER_BYTE * own_bytes() if self._interval_s is None else self._interval_s * _SHARE
-        return size_bytes >= _LEAST_ARGS_BYTES and size_bytes * _ARGS_COST_S_PER_BYTE >= cost_s
+        return size_bytes * _ARGS_COST_S_PER_BYTE >= cost_s
 
     def note_failure(self) -> None:
         self._interval_s = _RETRY_WORK_S * 2 ** min(self.failures, _MAX_DOUBLINGS)
