@@ -115,7 +115,7 @@ impl Local {
             && (tasks.len() < spill_batch || self.spill_targets.has_room(spill_target, &key.0))
         {
             self.spillback.note_passed();
-            let task = self.pop_with(&key, Queue::pop_shallowest)?;
+            let (task, _) = self.pop_with(&key, Queue::pop_shallowest)?;
             self.spill_targets.note_departure(now, task, spill_target, &want);
             tasks.push(task);
         }
