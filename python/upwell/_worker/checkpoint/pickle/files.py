@@ -23,7 +23,7 @@ from upwell._core import procfs
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, address_of, digest
 from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
-from upwell._worker.effects.files import buffers, handles, maps
+from upwell._worker.effects.files import buffers, handles, maps, opening
 from upwell._worker.effects.processes import segments
 from upwell._worker.replay import contents, disks, owned
 
@@ -93,7 +93,8 @@ def _reopen_recorded(
         file.name = name if type(name) is not int else file.fileno()
         file.seek(position)
     if saved is not None:
-        handles.Handle.restore(file, path, saved, is_real=is_real)
+        *how, total_bytes = saved
+        opening.new_handle(handles.real_fileno(file), *how, is_real=is_real).restore(file, path, total_bytes)
     return file
 
 

@@ -16,7 +16,6 @@ import hashlib
 import io
 import os
 import stat
-import struct
 import time
 import weakref
 import zlib
@@ -29,44 +28,32 @@ from upwell._core import procfs
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import exempted, recall, record, site_of, unrecorded, with_exempted_methods
 from upwell._native import (
-    AppendRun,
     CoveredChanges,
-    InputStream,
     Nondeterminism,
-    OwnFiles,
-    ProtectedMaps,
     Recorder,
     birth_ns,
     inode_of,
     memory_file,
 )
 from upwell._worker.effects.files import (
-    append_marks,
     duplicates,
     former_inodes,
-    fresh_maps,
     large_files,
     mapped_copies,
     maps,
-    node_appends,
     rewrites,
 )
 from upwell._worker.replay import (
-    appends,
     checksums,
     disks,
-    escapes,
     logs,
     markers,
     outside,
     own_addresses,
     owned,
     pids,
-    rebuilding,
-    repeats,
 )
 from upwell._worker.replay.outside import Request, Summary
-from upwell._worker.replay.pieces import Piece
 
 _SMALL_FILE_BYTES = 1 << 20
 """Such a file is recorded whole as it is opened..."""
@@ -78,13 +65,6 @@ _MAX_EXPOSED_LOG_BYTES = 32 << 10
 """A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is
 nondeterminism."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
-_MAX_HELD_BYTES = 64 << 10
-"""A larger append to a log is read back from the file for a checkpoint."""
-_MARK = struct.Struct("<4Q")
-"""An attribute of a file, which says how far a run of the worker's own appends has come: their input stream, the
-handle's bytes before and after the last, and the file's size before that."""
-_MAX_UNSENT_BYTES = 32 << 10
-"""Of the entries of such a run, which wait for a sync."""
 UPDATED = "user.upwell.updated"
 """An attribute of a file that native code has read back and changed, with no output snapshot: see
 `files/read_back.rs`."""
@@ -217,7 +197,7 @@ def note_link(source: str, target: str) -> None:
 def note_restore() -> None:
     """The process that was saved may have gone on writing."""
     for handle in list(by_descriptor.values()):
-        handle._may_show_draw = handle._is_author and not handle.is_lost
+        handle.note_restore()
 
 
 def note_relocation(source: str, target: str) -> None:
@@ -238,34 +218,16 @@ class Handle:
         self.has_object = False
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
-        self._is_redone = False
-        """So is the logged write that a replay has come to."""
         self._disk: disks.Disk | None = None
         self._known_status: os.stat_result | None = None
         """What its user was last told of the file."""
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have."""
         self._written_at = time.monotonic()
-        self._last: tuple[int, _Written] | None = None
-        """The latest write, and the input stream that made it."""
-        self._output_snapshots_tried = 0
         self._receipt: bytes | None = None
         """The node's, for the latest append, unless that has been synced."""
-        self._run: AppendRun | None = None
-        self._has_appended = False
         self._is_estimated = False
         """Its last append was deferred, so its position leaves out what others have appended."""
-        self._replayed_line = b""
-        """That append, if an earlier attempt made it."""
-        self._doubted_from: int | None = None
-        """Appends that were given back may be in the file, from here on."""
-        self._refused_writer: int | None = None
-        """The node has given back an append of this input stream's, which makes its own from then on."""
-        self._may_have_tail = False
-        """An earlier attempt may have appended more than the log has."""
-        self._marks: set[str] = set()
-        self._may_show_draw = False
-        """An earlier attempt may have written what native code had drawn, which is in no log."""
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.await_file: Callable[[], None] | None = None
@@ -281,12 +243,11 @@ class Handle:
                 Recorder.discard(site)
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        self._is_author = bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
-        """It began with an empty file, so its writes may as well be made twice, and only its closing is logged."""
+        self._is_author = is_author(flags)
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
-        self._unrecorded_bytes = self._write_count = 0
+        self._write_count = 0
         self._checksums, self._shows_pid = checksums.Checksums(token), False
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
@@ -311,9 +272,6 @@ class Handle:
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
         self._size_bytes, self._is_new = size_bytes, not is_logged and Recorder.is_replaying()
-        self._may_show_draw = is_logged and self._is_author and not self.is_lost
-        if self._is_author:
-            fresh_maps.note_creation(self._name, self._token)
         if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
             self._look(_SMALL_FILE_BYTES)
 
@@ -346,17 +304,18 @@ class Handle:
     def save(self) -> Any:
         """For a checkpoint, which will open the real file again."""
         self._go_live(may_create=True)
-        self._count_deferred(self._run)
+        self.count_bytes()
         return self._name, self._flags, self._token, self._total_bytes
 
-    @staticmethod
-    def restore(raw: io.FileIO, path: str, saved: Any, *, is_real: bool = True) -> None:
-        name, flags, token, total_bytes = saved
-        handle = Handle(io.FileIO.fileno(raw), name, flags, token, is_real=is_real)
-        handle.path, handle._step, handle._has_looked = path, None, True
-        handle.is_lost = handle._is_writable and owned.is_rebuilt(path)
-        handle._total_bytes = handle._logged_bytes = total_bytes
-        handle.serve(raw)
+    def restore(self, raw: io.FileIO, path: str, total_bytes: int) -> None:
+        """From a pickle."""
+        self.path, self._step, self._has_looked = path, None, True
+        self.is_lost = self._is_writable and owned.is_rebuilt(path)
+        self._total_bytes = self._logged_bytes = total_bytes
+        self.serve(raw)
+
+    def note_restore(self) -> None:
+        pass
 
     def note_reopening(self, *, is_gone: bool) -> None:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
@@ -364,7 +323,7 @@ class Handle:
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
         self.end_run()
-        self._may_have_tail, self._disk = not self.is_lost, None
+        self._disk = None
         self._keep_inode()
 
     def spare_later_version(self) -> None:
@@ -494,7 +453,7 @@ class Handle:
             self._is_long_log = True
             if not self._is_real and self._is_over():
                 with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
-                    _write_at(self.descriptor, _read_at(real.fileno(), entry, 0), 0)
+                    write_all(self.descriptor, _read_at(real.fileno(), entry, 0), 0)
         elif isinstance(entry, _Sighting):
             self._is_too_large = True
             try:
@@ -508,7 +467,7 @@ class Handle:
                 self._tell()
         elif self._is_writable:
             if not self._is_real and self._is_over():
-                _write_at(self.descriptor, outside.fetch(entry) or b"", 0)
+                write_all(self.descriptor, outside.fetch(entry) or b"", 0)
         else:
             with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
                 summary, version = entry if isinstance(entry, Summary) else Summary.of(entry), _version(real.fileno())
@@ -519,13 +478,13 @@ class Handle:
                 self._open_real()
                 return self._tell()
             with io.FileIO(placeholder()) as copy:
-                _write_at(copy.fileno(), content, 0)
+                write_all(copy.fileno(), content, 0)
                 self._take(copy.fileno(), is_real=False)
             self._is_copy = True
 
     def write(self, data: Any) -> int:
         data, self._is_changed = _bytes_of(data), True
-        self._count_deferred(self._run)
+        self.count_bytes()
         self._unfinished_bytes += len(data)
         self._write_count += 1
         try:
@@ -551,74 +510,41 @@ class Handle:
         if not Recorder.is_recording() and not self._is_complete:
             outside.note_stray_change()
             self._go_live(may_create=True)
-            if self._flags & os.O_APPEND and outside.is_stray():
-                return self._note_appended(appends.append(self.descriptor, self._name, data))
-            if self._defer_unrecorded(data):
-                return len(data)
-            return self._note_appended(self._append_unrecorded(data) or write(self.descriptor, data))
+            return self._write_unrecorded(data)
         if outside.may_write_otherwise():
             self._checksum = zlib.crc32(own_addresses.as_at_first(data), self._checksum)
-        if not self._is_author:
-            if not self._shows_pid:
-                outside.compare_written(self._token, self._checksum)
-            return self._write_once(data)
-        if not self._leaves_out(self.tell(), data):
-            return write(self.descriptor, data)
-        lseek(self.descriptor, len(data), os.SEEK_CUR)
-        return len(data)
+        return self._write_recorded(data)
 
-    def _defer_unrecorded(self, data: Any) -> bool:
-        """For a task's thread that has no input log. Its own write would wait for a save."""
-        run = self._run if owned.is_log(self._flags) else None
-        if not (run and run.may_defer(len(data)) and run.defer(bytes(data), None)):
-            return False
-        self._is_estimated = True
-        self._count_deferred(run)
-        if self._needs_only_deferring():
-            run.permit(False)
-        return True
+    def _write_unrecorded(self, data: Any) -> int:
+        return write(self.descriptor, data)
 
-    def _needs_only_deferring(self) -> bool:
-        """Whoever makes this false must revoke the runs' permits."""
-        is_watched = pids.is_told_to_package or mapped_copies.has_any() or (process.actor and process.actor.background)
-        return self.is_trace and owned.is_log(self._flags) and not (is_watched or self._may_have_tail)
+    def _write_recorded(self, data: Any) -> int:
+        """It is open only for reading, which its placeholder would not say."""
+        raise OSError(errno.EBADF, os.strerror(errno.EBADF))
 
-    def _append_unrecorded(self, data: Any) -> int:
-        """Has the node make one that could not be deferred. Returns 0 if it will not."""
-        if not (owned.is_log(self._flags) and self.path and Recorder.may_append_unrecorded()):
-            return 0
-        had_appended, self._has_appended = self._has_appended, True
-        disk = self._present_disk() if had_appended else ()
-        if not disk or not (made := node_appends.hand_over_unrecorded(self.descriptor, self.path, data)):
-            return 0
-        self._begin_run(made)
-        return made[1]
+    def _write_placed(self, data: Any, offset: int) -> int:
+        return self._write_recorded(data)
 
-    def _begin_run(self, made: tuple[int, int, bytes]) -> None:
-        position, count, self._receipt = made
-        end = lseek(self.descriptor, position + count, os.SEEK_SET)
-        self.end_run()
-        if self.path:
-            file = self._present_disk(), self.inode, owned.is_log(self._flags)
-            self._run = node_appends.begin_run(self.descriptor, (self.path, self._name), self._writes, file, end)
+    def _truncate(self, size_bytes: int) -> None:
+        raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
 
     def end_run(self) -> None:
-        run, self._run = self._run, None
-        if run:
-            run.end()
-            self._count_deferred(run)
+        """Of appends, as are the next two."""
 
-    def _count_deferred(self, run: AppendRun | None) -> None:
-        logged_bytes, unrecorded_bytes, last = run.take_news() if run else (0, 0, None)
-        self._unrecorded_bytes += unrecorded_bytes
-        if last:
-            self._written(logged_bytes, last[1], by=last[0])
-            self._logged_bytes = self._total_bytes = self._total_bytes + logged_bytes
+    def _find_position(self) -> None:
+        pass
+
+    def _unmark(self) -> None:
+        pass
+
+    def sync(self) -> bool:
+        """Returns whether the log had appends that it can now let go of."""
+        disks.sync(self.descriptor)
+        return False
 
     def count_bytes(self) -> int:
         """Those that are not in `owned.appended` until it is closed."""
-        self._count_deferred(self._run)
-        return self._total_bytes + self._unrecorded_bytes
+        return self._total_bytes
 
     def _note_appended(self, size_bytes: int) -> int:
         if self._name in owned.appended:
@@ -641,30 +567,11 @@ class Handle:
             self._checksum ^= checksum
             if not self._is_author:
                 outside.compare_written(site_of(self._token, "placed"), checksum)
-        if self._is_author:
-            count = len(data) if self._leaves_out(offset, data) else pwrite(self.descriptor, data, offset)
-        else:
-            count = self._write_once_at(data, offset)
+        count = self._write_placed(data, offset)
         return self._show_in_copies(data, count, offset)
 
-    def _write_once_at(self, data: Any, offset: int) -> int:
-        def write_now() -> _Written:
-            count = pwrite(self.descriptor, data, offset)
-            disks.sync(self.descriptor)
-            return _Written(0, 0, count, int(offset) + count, self._present_disk(), self.inode)
-
-        if not (request := Request(self._writes, self._name, changes=True)).is_logged:
-            self._go_live(may_create=True)
-            request.begin()
-        written: _Written = request.outcome() if request.is_logged else request.carry_out(write_now)
-        if written.token:  # Formats 35 and 36 count it among the other writes.
-            self._logged_bytes = self._total_bytes = self._total_bytes + written.size_bytes
-        if request.is_logged and self._is_missing(written):
-            rebuilding.persist(self._name, lambda: _write_at(self.descriptor, data[: written.size_bytes], offset))
-        return written.size_bytes
-
     def logs_writes(self) -> bool:
-        return self._is_writable and not self._is_author
+        return False
 
     def can_rewind(self) -> bool:
         """Whether the file holds just what has been written through this, and ends here."""
@@ -680,389 +587,22 @@ class Handle:
             self._unsure.append((self.tell(), None))
             self._is_new = True
 
-    def _leaves_out(self, position: int, data: Any) -> bool:
-        """For an author. If it does not, all is ready for the change."""
-        outside.touch()
-        if not self.is_lost and self._is_over():
-            return True
-        if self._may_show_draw and data and Nondeterminism.has_drawn() and self._has_already(position, data):
-            if self._unsure:
-                self._unsure.append((position, bytes(data)))
-            return True
-        if not self.is_lost and self._may_be_written():
-            if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
-                self._unsure.append((position, None if data is None else bytes(data)))
-            return True
-        since, self._written_at = self._written_at, time.monotonic()
-        if outside.may_have_frozen(since):
-            outside.save(self._name, is_done=False)
-        else:
-            outside.save_news(self._name)
-        self._go_live(may_create=True)
-        self._may_show_draw = False
-        return False
-
-    def _has_already(self, position: int, data: Any) -> bool:
-        """If the file has other bytes there, a reader may have seen those. The output snapshot in reserve has their
-        draw.
-
-        A write that was made needs no save, whose snapshot would replace that one."""
-        if thread.run and thread.run.finished:
-            return False
-        there = b""
-        with contextlib.suppress(OSError):
-            if self.path and (self._is_real or self._is_first_at(self.path)) and not disks.is_debugging():
-                there = OwnFiles.read(self.path, [(position, len(data))])[0]
-        if there == data:
-            self._open_real()  # Its closing syncs it.
-            return True
-        self._may_show_draw = False
-        if (there := there.rstrip(b"\0")) != data[: len(there)]:
-            repeats.doubt()
-        return False
-
     def _may_be_written(self) -> bool:
         """Whether an earlier attempt may have made the write that comes next."""
         return not self._is_new and Recorder.is_replaying()
-
-    def _write_once(self, data: Any) -> int:
-        """By bytes and not by calls, since a replay's buffer may be flushed at other times. But a trace has no buffer,
-        and its timings may have other lengths."""
-        run = self._run if self._run and self._run.may_defer(len(data)) else None
-        if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_output_snapshots()):
-            markers.note_lasting(self._writes, is_logged=False)
-            if self._defer(run, data, None):
-                return len(data)
-        request, has_news = None, self.is_trace and Recorder.has_news_for_append()
-        is_append = bool(self._flags & os.O_APPEND)
-        is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
-        is_own_entry, is_by_calls = False, self.is_trace and owned.is_log(self._flags)
-        alone_at = self._write_count if self._unfinished_bytes == len(data) else None
-        while not is_own_entry and self._logged_bytes <= self._total_bytes:
-            request = self._next_write(data, is_line=is_line, may_be_deferred=bool(run))
-            if not request.is_logged:
-                break
-            past: _Written = request.outcome()
-            self.end_run()
-            self._is_estimated, self._doubted_from = type(past) is tuple, None
-            if self._is_estimated:
-                past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
-            # Threads' writes overlap and end in any order, so their totals say nothing. Their bytes have been compared.
-            if not (is_own_entry := is_by_calls or (past.size_bytes == len(data) and outside.has_raced())):
-                # Another token is of a worker that had the file open from an earlier task.
-                is_own = past.token == self._token and not self._is_estimated
-                self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
-            self._last, self._may_have_tail = (_writer(), past), not self.is_lost
-            self._is_redone = self._is_missing(past)
-            if is_append and self.path and not disks.is_guarded:
-                append_marks.unmark_logged(self.path, _writer(), past.position)
-            if is_append and (not self._is_redone or owned.is_log(self._flags)):
-                ahead_bytes = past.size_bytes if is_own_entry else self._logged_bytes - self._total_bytes
-                lseek(self.descriptor, max(past.position - ahead_bytes, 0), os.SEEK_SET)
-        if is_own_entry:
-            count = self._write_again(data[: past.size_bytes] if past.is_short else data, past.size_bytes)
-            self._logged_bytes = self._total_bytes = self._total_bytes + (count if self._is_redone else past.size_bytes)
-            return count
-        if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = self._write_again(data[:count], count)
-        else:
-            assert request is not None
-            if self.has_object and not request.was_begun and _are_turns_ahead():
-                repeats.doubt()  # Threads share its buffer, so another's write may have had these bytes.
-            self._go_live(may_create=True)
-            if is_append and not self._is_in_run():
-                ProtectedMaps.note_change(self._name)
-            if run and run is self._run and owned.is_log(self._flags) and not (request.was_begun or self._is_doubted()):
-                if outside.has_raced():
-                    Recorder.doubt_new_change()
-                if self._defer(run, data, self._name):
-                    return len(data)
-            Recorder.await_appends()
-            self._is_estimated, self._replayed_line = False, b""
-            if self._was_given_back_in_vain(request, data):
-                count = len(data)
-            elif self._is_in_run() and not request.was_begun and self._is_in_tail(data):
-                request.end(self._written(count := len(data)))
-            else:
-                count = self._append_by_node(request, data) or self._write_by_itself(request, data, has_news=has_news)
-                if is_line:
-                    markers.note_line(self._name)
-            self._written_at = time.monotonic()
-            self._note_lines(data[:count], is_alone=alone_at == self._write_count)
-            # Both counts rise with no call between, or another thread would take its own bytes for logged.
-            self._logged_bytes = self._total_bytes + count
-        self._total_bytes += count
-        return count
-
-    def _next_write(self, data: Any, *, is_line: bool, may_be_deferred: bool) -> Request:
-        doubted_from, appends = None, bool(self._flags & os.O_APPEND)
-        while True:
-            request = Request(
-                self._writes, self._name, changes=not is_line, appends=appends, may_be_deferred=may_be_deferred
-            )
-            if request.is_logged and type(doubt := request.outcome()) is list:
-                self._doubted_from = None if disks.is_another(self.path or "", doubt[0]) else doubt[1]
-                self._note_doubt(*doubt)
-                continue
-            if not request.is_handed_over():
-                if doubted_from is not None and not request.was_begun:
-                    request.was_begun, request.intent = True, doubted_from
-                return request
-            size_bytes, count, disk, inode = request.intent
-            if not request.is_logged:
-                end = node_appends.find(self.path, disk, size_bytes, bytes(data[:count])) + count
-                request.settle(self._written(count, end)._replace(disk=disk, inode=inode))
-            if isinstance(outcome := request.outcome(), _Written):
-                return request
-            doubted_from = size_bytes if outcome is node_appends.MAY_BE_MADE else None
-            if doubted_from is not None:
-                self._note_doubt(disk, doubted_from)
-
-    def _note_doubt(self, disk: disks.Disk, position: int) -> None:
-        if self.path and owned.is_log(self._flags):
-            logs.note_doubt(self.path, disk, position)
-
-    def _is_doubted(self) -> bool:
-        """Whether an earlier attempt may have made the next append, though the log lacks that."""
-        return self._doubted_from is not None or (self._may_have_tail and self._is_in_run())
-
-    def _defer(self, run: AppendRun, data: Any, name: str | None) -> bool:
-        """A step may have a marker by the file's `name`."""
-        has_marker = outside.prepare_save(name, is_done=True, waits=False)
-        if not run.defer(bytes(data), has_marker):
-            self.end_run()
-            return False
-        self._is_estimated, self._replayed_line = True, b""
-        self._count_deferred(run)
-        if not has_marker and self._needs_only_deferring() and outside.takes_writes_as_they_are():
-            run.permit(True)
-        return True
-
-    def _was_given_back_in_vain(self, request: Request, data: Any) -> bool:
-        doubted_from, self._doubted_from = self._doubted_from, None
-        if doubted_from is None or not self._was_appended(data, doubted_from):
-            return False
-        request.settle(self._written(len(data)))
-        self._doubted_from = self.tell()
-        record(self._writes, [self._present_disk(), self._doubted_from])
-        return True
-
-    def _append_by_node(self, request: Request, data: Any) -> int:
-        """Returns 0 if the worker is to make it."""
-        if request.was_begun or not self._flags & os.O_APPEND or not self.path or not (disk := self._present_disk()):
-            return 0
-        if self._refused_writer is not None and self._refused_writer == _writer():
-            return 0
-        # A reader's position would be only an estimate.
-        syncs = not (self._is_in_run() or (self._has_appended and owned.is_log(self._flags)))
-        self.end_run()
-        self._has_appended = True
-        intent = fstat(self.descriptor).st_size, len(data), disk, self.inode
-        name = None if self._is_in_run() else self._name
-        made = node_appends.hand_over(request, intent, self.descriptor, self.path, data, name, syncs=syncs)
-        if not isinstance(made, tuple):
-            self._refused_writer = _writer() if made is node_appends.NOT_MADE else None
-            return 0
-        position, count, _ = made
-        self._begin_run(made)
-        written = functools.partial(self._written, count, position + count, of=data)
-        request.carry_out(self.sync, lambda _: written()) if syncs else request.settle(written())
-        return count
-
-    def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:
-        is_run = (
-            self._is_in_run()
-            and not request.was_begun
-            and self._output_snapshots_tried == process.output_snapshots_tried
-        )
-        if not (is_run and self._mark(data, has_news=has_news)):
-            # A process that went on from one would look for no mark.
-            self._output_snapshots_tried = process.output_snapshots_tried
-            return self._write_between_saves(request, data)
-
-        def write_now() -> int:
-            count = write(self.descriptor, data)
-            # A replay could not tell where a torn one lies among others' lines.
-            is_alone = self._last and self._last[1].position + count == self.tell()
-            Recorder.note_unsynced(self.descriptor) if is_alone else disks.sync(self.descriptor)
-            return count
-
-        count = int(request.carry_out(write_now, functools.partial(self._written, of=data)))
-        outside.prepare_save(None, is_done=True, waits=False)
-        if Recorder.follow_own_append() > _MAX_UNSENT_BYTES or not Recorder.is_durable():
-            outside.save(waits=False)
-        return count
-
-    def _find_position(self) -> None:
-        line, self._replayed_line = self._replayed_line, b""
-        if line:
-            self._was_appended(line, max(self.tell() - len(line), 0))
-        elif self._is_estimated and (made := Recorder.take_deferred_outcome(self.descriptor)):
-            position, count, self._receipt = made
-            lseek(self.descriptor, position + count, os.SEEK_SET)
-
-    def sync(self) -> bool:
-        """Returns whether the log had appends that it can now let go of."""
-        self._find_position()
-        self.end_run()
-        receipt, self._receipt = self._receipt, None
-        disks.sync(self.descriptor)
-        if receipt:
-            for other in [it for it in list(by_descriptor.values()) if it.inode == self.inode]:
-                other.end_run()  # The node may close the file now.
-            Recorder.note_synced(receipt)
-        return bool(receipt)
 
     def _present_disk(self) -> disks.Disk:
         if self._disk is None:
             self._disk = disks.disk_of(self.path or self._name)
         return self._disk
 
-    def _is_missing(self, past: _Written) -> bool:
-        is_moved = past.disk and self._present_disk() not in ((), past.disk)
-        if not self.is_lost and not (is_moved and self.path and disks.is_another(self.path, past.disk)):
-            return False
-        if owned.is_log(self._flags):
-            return self.path is not None
-        if not self.is_lost:
-            if not owned.has(self.path or ""):
-                return False
-            self._open_real()
-        # An earlier recovery on this machine may have made the append again.
-        return not (self._flags & os.O_APPEND and fstat(self.descriptor).st_size >= past.position)
-
-    def _write_again(self, data: Any, logged_bytes: int) -> int:
-        """The log has it, with that size."""
-        if self._is_redone and not owned.is_log(self._flags):
-            return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
-        assert self._last
-        position, past = lseek(self.descriptor, logged_bytes, os.SEEK_CUR) - logged_bytes, self._last[1]
-        self._replayed_line = bytes(data) if self._is_estimated else b""
-        inode, is_log = past.inode or self.first_inode, bool(past.disk) and owned.is_log(self._flags)
-        is_exact = not (self.is_trace or self._is_estimated)
-        if self.path and (self._is_redone or (is_log and (not is_exact or len(data) <= _MAX_HELD_BYTES))):
-            span_bytes = 0 if logged_bytes == len(data) else logged_bytes
-            piece = Piece(0, past.disk, inode, position, bytes(data), is_exact, (), span_bytes, logs.waiter())
-            (logs.append_again if self._is_redone else logs.note_piece)(self.path, piece)
-        elif self.path and owned.is_log(self._flags) and self._present_disk():
-            logs.note(self.path, inode, position, logged_bytes)
-        return len(data)
-
-    def _note_lines(self, data: Any, *, is_alone: bool) -> None:
-        """They end at its position, unless another thread or a fork has moved that."""
-        if self.path and owned.is_log(self._flags) and (disk := self._present_disk()):
-            position = max(self.tell() - len(data), 0)
-            if is_alone and len(data) > _MAX_HELD_BYTES:
-                logs.note(self.path, self.inode, position, len(data))
-            else:
-                is_exact = is_alone and not self.is_trace
-                logs.note_piece(self.path, Piece(0, disk, self.inode, position, bytes(data), is_exact))
-
-    def _is_in_run(self, by: InputStream | None = None) -> bool:
-        """A step's first append is not. It is synced at once, and so is the file's name."""
-        return bool(self.is_trace and self._last and self._last[0] == _writer(by))
-
-    def _is_in_tail(self, data: Any) -> bool:
-        """Whether an earlier attempt made this append, which the log lacks. A power cut may spare only the mark."""
-        assert self._last
-        writer, last = self._last
-        with contextlib.suppress(OSError, struct.error):
-            if self._may_have_tail:
-                whose, before, after, size_bytes = _MARK.unpack(os.getxattr(self.descriptor, _mark_name(last.token)))
-                self._marks.add(_mark_name(last.token))
-                start = size_bytes if last.total_bytes >= before else self.tell()
-                if whose == writer and last.total_bytes < after and self._was_appended(data, start):
-                    return True
-        self._may_have_tail = False
-        return False
-
-    def _mark(self, data: Any, *, has_news: bool) -> bool:
-        """Ahead of an append that waits for no save. The file itself then shows a replay how far its run had come."""
-        if has_news:
-            outside.save(is_done=False)
-        if outside.may_have_frozen(self._written_at):
-            return False
-        assert self._last
-        writer, last = self._last
-        mark = _MARK.pack(writer, last.total_bytes, last.total_bytes + len(data), fstat(self.descriptor).st_size)
-        try:
-            os.setxattr(self.descriptor, _mark_name(last.token), mark)
-        except OSError:  # Its file system has no attributes, or no more room for them.
-            return False
-        self._marks.add(_mark_name(last.token))
-        return True
-
-    def _unmark(self) -> None:
-        if self._marks and Recorder.is_recording():
-            outside.touch()
-            outside.save(is_done=False)
-            for name in self._marks:
-                with contextlib.suppress(OSError):
-                    os.removexattr(self.descriptor, name)
-
-    def _write_between_saves(self, request: Request, data: Any) -> int:
-        def write_now() -> int:
-            if is_append:
-                count = append_marks.write(self.descriptor, writer, request.intent, data)
-            else:
-                count = write(self.descriptor, data)
-            disks.sync(self.descriptor)
-            return count
-
-        is_append, writer, size_bytes = bool(self._flags & os.O_APPEND), _writer(), fstat(self.descriptor).st_size
-        is_done = request.was_begun and self._was_appended(data, request.intent)
-        if is_append and not request.was_begun:
-            append_marks.mark(self.descriptor, writer, append_marks.Stage.WAITING, size_bytes, size_bytes)
-        if request.begin(size_bytes):
-            is_done = self._was_appended(data, request.intent)
-        try:
-            written = functools.partial(self._written, of=data)
-            return int(request.carry_out(lambda: len(data) if is_done else write_now(), written))
-        finally:
-            if is_append:
-                append_marks.unmark(self.descriptor, writer)
-
-    def _written(self, count: int, end: int | None = None, *, by: InputStream | None = None, of: Any = b"") -> _Written:
-        """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
-        last = self._last if self._is_in_run(by) else None
-        token, total_bytes = last[1][:2] if last else (self._token, self._total_bytes)
-        place = end or self.tell(), self._present_disk(), self.inode
-        written = _Written(token, total_bytes + count, count, *place, count < len(of))
-        self._last = _writer(by), written
-        return written
-
-    def _was_appended(self, data: Any, size_bytes: int) -> bool:
-        """For an attempt that died in the very act, when the file had this size."""
-        if self._flags & os.O_APPEND:
-            with contextlib.suppress(OSError):
-                start = append_marks.find(self.descriptor, _writer(), size_bytes, bytes(data))
-                if start is not None:
-                    lseek(self.descriptor, start + len(data), os.SEEK_SET)
-                    return True
-        return False
-
     def truncate(self, size_bytes: int | None = None) -> int:
         size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
         sync_appends(self.path or self._name)
-        if not Recorder.is_recording():
-            self._go_live()
-        elif self._is_author:
-            if self._leaves_out(size_bytes, None):
-                return self._resize_placeholder(size_bytes)
-        elif (request := Request(self._others ^ 2)).is_logged:
-            request.outcome()
-            if not self.is_lost:
-                return self._resize_placeholder(size_bytes)
+        if Recorder.is_recording():
+            self._truncate(size_bytes)
         else:
             self._go_live()
-            request.begin()
-            request.carry_out(lambda: ftruncate(self.descriptor, size_bytes), lambda _: disks.sync(self.descriptor))
-            return size_bytes
-        ftruncate(self.descriptor, size_bytes)
-        return size_bytes
-
-    def _resize_placeholder(self, size_bytes: int) -> int:
-        if not self._is_real:
             ftruncate(self.descriptor, size_bytes)
         return size_bytes
 
@@ -1296,7 +836,7 @@ class Handle:
         self._open_real(os.O_CREAT if may_create and (self._is_author or self._flags & os.O_CREAT) else 0)
         unsure, self._unsure = self._unsure, []
         for position, data in unsure:
-            ftruncate(self.descriptor, position) if data is None else _write_at(self.descriptor, data, position)
+            ftruncate(self.descriptor, position) if data is None else write_all(self.descriptor, data, position)
 
     def _open_real(self, flags: int = 0) -> None:
         if self.await_file:
@@ -1343,7 +883,7 @@ class Handle:
                 with io.FileIO(stand_in) as written:
                     written.seek(first.seek(0, os.SEEK_END))
                     while piece := written.read(_SMALL_FILE_BYTES):
-                        _write_at(first.fileno(), piece, written.tell() - len(piece))
+                        write_all(first.fileno(), piece, written.tell() - len(piece))
             self._take(first.fileno(), is_real=True)
 
     def _require_path(self) -> None:
@@ -1386,6 +926,10 @@ class Handle:
             outside.report_changed_file(self._name)
 
 
+def is_author(flags: int) -> bool:
+    return bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
+
+
 def is_regular(descriptor: int) -> bool:
     return stat.S_ISREG(fstat(descriptor).st_mode)
 
@@ -1393,23 +937,6 @@ def is_regular(descriptor: int) -> bool:
 def _bytes_of(data: Any) -> Any:
     with memoryview(data) as view:
         return view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
-
-
-def _mark_name(token: int) -> str:
-    return f"user.upwell.{token:x}"
-
-
-def _writer(by: InputStream | None = None) -> int:
-    return _writer_of((input_stream := by or Recorder.input_stream()) and (input_stream.step, input_stream.id))
-
-
-_writer_of = functools.lru_cache(64)(site_of)
-
-
-def _are_turns_ahead() -> bool:
-    """Whether an actor's threads are being replayed, and the first attempt had gone on from here."""
-    background = process.actor and process.actor.background
-    return bool(background and (background.turns.script.turns or (thread.run and thread.run.finished)))
 
 
 def _may_have_later_call() -> bool:
@@ -1433,7 +960,7 @@ def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
     return data
 
 
-def _write_at(descriptor: int, data: bytes, position: int) -> None:
+def write_all(descriptor: int, data: bytes, position: int) -> None:
     done_bytes = 0
     while done_bytes < len(data):
         done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)

@@ -21,6 +21,8 @@ from upwell._core import procfs
 from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._native import Nondeterminism, Recorder, Shim, birth_ns
 from upwell._worker.effects.files import (
+    appenders,
+    authors,
     buffers,
     changes,
     descriptors,
@@ -110,6 +112,11 @@ def install() -> None:
     for name, real in list(vars(accessor).items()) if accessor else ():
         if type(real) is type(len):
             setattr(accessor, name, staticmethod(getattr(io if name == "open" else os, name)))
+
+
+def new_handle(descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> Handle:
+    kind = authors.Author if handles.is_author(flags) else appenders.Appender if flags & os.O_ACCMODE else Handle
+    return kind(descriptor, path, flags, token, is_real=is_real)
 
 
 def _by_handle(real: Any, use: Any) -> Any:
@@ -245,7 +252,7 @@ def _open_stray(file: Any, flags: int) -> int:
         if first.size_bytes is not None:
             owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
     if first.size_bytes is not None and owned.is_log(flags):
-        Handle(descriptor, path, flags, first.token)
+        new_handle(descriptor, path, flags, first.token)
     return descriptor
 
 
@@ -339,7 +346,7 @@ def open_descriptor(
     if first.is_afresh(flags):
         owned.note_birth(path, first.token, is_logged=False)
     owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
-    Handle(descriptor, path, flags, first.token).begin(first.size_bytes, is_logged=False)
+    new_handle(descriptor, path, flags, first.token).begin(first.size_bytes, is_logged=False)
     return descriptor
 
 
@@ -376,7 +383,7 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         descriptor = handles.placeholder(first.size_bytes)
     elif is_temporary:
         _require_ownership(fstat(descriptor), path)
-    handle = Handle(descriptor, path, flags, first.token, is_real=is_lost)
+    handle = new_handle(descriptor, path, flags, first.token, is_real=is_lost)
     handle.is_lost, handle.first_inode, handle.first_birth_ns = is_lost, first.inode, first.born_ns
     if first.token and first.size_bytes and flags & os.O_RDWR and not is_lost and disks.is_another(path, first.disk):
         handle.forbid_creation()
@@ -522,7 +529,7 @@ def _record_temporary_files(tempfile: Any) -> None:
             descriptor = request.carry_out(make, lambda it: _describe(it, name, True)._replace(token=token))
             disks.note_creation(name, token, is_logged=False, is_temporary=True)
             owned.note_birth(name, token, is_logged=False)
-            Handle(descriptor, name, flags, token).begin(0, is_logged=False)
+            new_handle(descriptor, name, flags, token).begin(0, is_logged=False)
         owned.note_temporary(name)
         handles.by_descriptor[descriptor].fileno(is_kept=True)
         return descriptor, path
