@@ -8,7 +8,7 @@ And a worker that died between its mark and its write left only the bytes to go 
 | Part | Where |
 |---|---|
 | What the log holds | `store/src/tables/appends.rs` |
-| When to write, sync, settle and close | `node/src/shard/log/appender.rs` |
+| When to write, sync, settle and close | `node/src/shard/log/appender.rs` and `appended_file.rs` |
 | The files, their marks and the fence | `runtime/src/appends` |
 | The worker's side | `client/src/inputs/appends.rs`, `session/src/appends.rs`, `effects/files/node_appends.py` |
 
@@ -23,7 +23,7 @@ And a worker that died between its mark and its write left only the bytes to go 
 
 A run lasts for as long as the worker keeps the file open, through any number of tasks and calls. It covers file objects, and so `logging`. If the file is open for reading too, it covers only a bare descriptor within one step.
 
-Whatever could show that a deferred append is missing waits for it: a request, a snapshot, and any system call on a file or that others could notice. The node also holds the shard's saved mark at it, and sends no message in advance meanwhile.
+Whatever could show that a deferred append is missing waits for it: a request, a snapshot, and any system call on a file or that others could notice. The node also holds the shard's saved mark at it, and sends no message in advance meanwhile, or else [holds back its worker](holding-back-appends.md).
 It holds the mark for no append that a living worker waits for, so a slow file does not slow the shard's other work.
 
 ## Behind the output gate
@@ -63,7 +63,7 @@ So the writer's thread is not what had made the job slower: it costs under a poi
 | A sync fails | The file is settled again, and every line is written again in its place |
 | Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. Nor was it if the mark names the same mount. The work's own truncation syncs first |
 
-A file's marks are removed and the log forgets it a quarter of a second after all is synced. A shard has at most 128, with 16 MB each. The node keeps up to 512 open for their runs.
+A file's marks are removed and the log forgets it once all is synced and its workers have closed it. A shard has at most 128 that are not synced, with 16 MB each, and a share of the node's descriptors for all of them.
 
 ## What was tried
 
@@ -101,6 +101,5 @@ It now keeps the file open for writing until the worker closes it, and writes a 
 - A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
 - After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
 - A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut if the file's mount is another by then, or before Linux 6.8.
-- Behind the gate, a result may be in the log with an append that is not yet written. If the node dies just then, and its successor cannot reach the file, the line comes only when the node is back. If the write fails just then, the whole shard stalls, with a warning ([F4450](bugs/F4450-result-overtakes-a-failed-append.md)). After 30 s the result is shown, and the line is late.
+- Behind the gate, a call or a reply may be in the log with an append that is not yet written. If the write fails just then, the whole shard stalls, with a warning ([F4450](bugs/F4450-result-overtakes-a-failed-append.md)). After 30 s it is shown, and the line is late.
 - Appends to different files are written one batch at a time, in the log's order.
-- All of a node's files share one thread for writes, so one that hangs holds up the others' appends.

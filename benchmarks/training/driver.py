@@ -2,6 +2,7 @@
 
 import itertools
 import secrets
+import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -52,7 +53,10 @@ def judge(
     """Checks one section's answers, and sums up its samples."""
     samples = np.concatenate([np.empty(0, trace.SAMPLE), *work.remotes(setup.engine, setup.declared).api.get(pieces)])
     samples["call"] -= np.uint64(trace.call_id(trace.Kind(0), setup.first_simulator, 0))
-    return figures.tally(record, check(record, seeds), samples, window, spared)
+    is_ours = trace.split_call_id(samples["call"])[1] < len(record.episodes)
+    if not is_ours.all():
+        print(f"{np.count_nonzero(~is_ours)} timings are damaged, and are left out", file=sys.stderr)
+    return figures.tally(record, check(record, seeds), samples[is_ours], window, spared)
 
 
 class Driver:

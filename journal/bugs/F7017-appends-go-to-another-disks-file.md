@@ -2,9 +2,11 @@
 
 **Found by** a tester of 0.3.0. LOST and WRONG, silently. It takes no fault: two logs on two new local disks, which were created in the same instant. Seen: a machine has two freshly formatted scratch disks, and the script makes an empty log on each. An actor then appends 100 lines to each. Nearly all 200 land in one of the files, and the other lacks its lines. Right: each has its own 100, as when the second file is created 50 ms later (the control).
 
-**Cause, from reading.** The node, which now makes the appends, knows a file by `FileId { inode, born_ns }` (protocol/src/appends.rs), with no device. New file systems give out the same inode numbers, and a birth time has the grain of a kernel tick. So `Appender::add` takes the second path for a new name of the first file, and `Files::write` (runtime/src/appends/mod.rs) writes to the one that it has open. A cloned volume beside its original has equal IDs for all of its files: not tried.
+**Cause.** The node knew a file by its inode and its birth. New volumes give out the same inodes within one tick of the clock, and a clone has all the same.
 
-**Fix.** None yet. The tester proposed: put the file system into the ID, or have the node compare devices when a listed file comes with another path.
+**Fix.** `FileId` has the device too. Its stored shape is the same: the birth is folded into 31 bits, and a flag tells such an ID from an older one. A write needs the same device. Settling does not, since a disk may have another number after a boot.
+
+**Not chosen.** A clone has its original's file system ID. To write through the worker's own descriptor would keep its `flock` after its death, and let the node's sync take the program's error.
 
 **Test.** `tests/bugs/appends/appends_go_to_another_disks_file.py`.
 

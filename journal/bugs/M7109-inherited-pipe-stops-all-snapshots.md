@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. PROMISE. No fault is needed to lose the checkpoints, and one death shows it. `upwell node` is started with one spare descriptor open: a pipe, as a shell's `<(command)`, a wrapper script or a CI runner leaves one. Every worker inherits it, so no actor on that node ever gets a periodic snapshot. The warning blames the actor ("its descriptor 3 leads out of the process"), whose code opens nothing. After a death the actor replays every call since its constructor. The main job's simulators did the same. Right: workers get none of the node's descriptors, as under `upwell up`, and the actor is back within seconds. The control leaves the pipe out.
 
-**Cause, from reading.** crates/cli/src/process.rs:81 marks descriptors close-on-exec only for `upwell up`. crates/runtime/src/sessions/fork_server.rs:194 starts the fork server without that.
+**Cause.** Only `upwell up` kept its descriptors from what it started.
 
-**Fix.** None yet. The tester proposed: the same `close_range` in the fork server's `pre_exec`.
+**Fix.** The fork server is started in the same way.
 
 **Test.** `tests/bugs/processes/inherited_pipe_stops_all_snapshots.py`.

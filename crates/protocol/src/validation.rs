@@ -143,3 +143,18 @@ fn holdable(ids: &[ObjectId]) -> Result<(), Invalid> {
 fn readable(ids: &[ObjectId]) -> Result<(), Invalid> {
     ids.iter().try_for_each(|id| require(id.is_value(), Invalid::NotAValue(*id)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_whose_ids_would_overflow_is_refused() {
+        let (digest, fingerprint) = Default::default();
+        let is_valid = |index, item| Yield { index, item, digest, fingerprint }.validate().is_ok();
+        assert!(is_valid(MAX_ITEMS - 1, Some(Value::done())) && is_valid(MAX_ITEMS, None));
+        assert!(!is_valid(MAX_ITEMS, Some(Value::done())));
+        let task = ObjectId::from_bytes([0; ObjectId::BYTES]).task;
+        assert!(task.receipt(MAX_ITEMS).index > MAX_ITEMS && !task.receipt(MAX_ITEMS).is_actor());
+    }
+}

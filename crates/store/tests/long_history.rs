@@ -10,6 +10,24 @@ const SHARD_MESSAGE_BYTES: usize = 1_000;
 const CALLER: CallerId = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
 const TASK: TaskId = TaskId { caller: CALLER, position: 0 };
 
+fn spec_of(id: TaskId) -> Spec {
+    let (label, args, needs, refs, deterministic, extra_options) = Default::default();
+    let kind = Kind::Task(Demand::default());
+    Spec {
+        id,
+        driver: CALLER,
+        kind,
+        label,
+        args,
+        needs,
+        refs,
+        returns: 1,
+        deterministic,
+        runs_ahead: false,
+        extra_options,
+    }
+}
+
 struct Shard {
     id: ShardId,
     tables: Tables,
@@ -24,25 +42,10 @@ impl Shard {
 
     /// Its task holds each value that it has put, and some of them twice.
     fn with_history() -> Self {
-        let (label, args, needs, refs, deterministic, extra_options) = Default::default();
-        let kind = Kind::Task(Demand::default());
-        let spec = Spec {
-            id: TASK,
-            driver: CALLER,
-            kind,
-            label,
-            args,
-            needs,
-            refs,
-            returns: 1,
-            deterministic,
-            runs_ahead: false,
-            extra_options,
-        };
         let mut shard = Shard::new(0);
         shard.apply(Record::Submit {
             by: By::Lease { caller: CALLER, number: 1, driver: true, work_item: None },
-            spec: spec.into(),
+            spec: spec_of(TASK).into(),
         });
         let by = By::Step { step: StepId { work_item: TASK, index: 0 }, slot: None };
         for put in puts() {
@@ -116,4 +119,15 @@ fn holds_that_were_sent_ahead_of_a_task_that_never_comes_are_given_up() {
     assert!(second.puts_held() > 0 && second.tables.work_item(TASK).is_none());
     second.apply(Record::Lost(first.id));
     assert_eq!(second.puts_held(), 0);
+}
+
+#[test]
+fn a_chain_of_tasks_goes_on_getting_deeper() {
+    let (mut shard, task) = (Shard::new(0), |position| TaskId { caller: CALLER, position });
+    let mut by = By::Lease { caller: CALLER, number: 1, driver: true, work_item: None };
+    for position in 0..=70_000 {
+        shard.apply(Record::Submit { by, spec: spec_of(task(position)).into() });
+        by = By::Step { step: StepId { work_item: task(position), index: 0 }, slot: None };
+    }
+    assert_eq!(shard.tables.work_item(task(70_000)).unwrap().depth, 70_000);
 }

@@ -1,4 +1,4 @@
-# Bug F7017: open.
+# Bug F7017: fixed.
 """LOST data, with no fault: lines that a task appends to one file land in another file, on another disk. Two new
 volumes each get a `train.log`, one just after the other. So both have inode 12, and the same time of birth, since
 that goes by the kernel's tick. A task appends 100 lines to each. The first file ends up with 199 lines and the

@@ -1,4 +1,4 @@
-# Bug F7017: open.
+# Bug F7017: fixed.
 """LOST and WRONG, silently. It takes no fault: two logs on two new local disks, which were created in the same
 instant. Seen: a machine has two freshly formatted scratch disks, and the script makes an empty log on each. An actor
 then appends 100 lines to each. Nearly all 200 land in one of the files, and the other lacks its lines. Right: each

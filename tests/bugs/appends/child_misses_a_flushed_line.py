@@ -1,4 +1,4 @@
-# Bug F7040: open.
+# Bug F7040: fixed.
 """WRONG answer, with no fault: a task's child does not find a line that the task has written and flushed. The task
 appends a line, flushes it, and sets a `multiprocessing.Event`. Its child then reads the file. From the third line
 on, the line is not there. Right: the child reads every line, as in plain Python (the control). An actor does the

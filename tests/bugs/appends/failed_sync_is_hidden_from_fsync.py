@@ -1,4 +1,4 @@
-# Bug F7018: open.
+# Bug F7018: fixed.
 """LOST data, with one fault: a disk fails to write, and the program's own `os.fsync` says that all is well. An actor
 appends records of 100 kB by `os.write`, on a thin volume whose pool runs out. A later call does `os.fsync`, which
 succeeds. Only one record of 200 is on the disk, and nothing raises or warns. Right: a write or the `fsync` raises,

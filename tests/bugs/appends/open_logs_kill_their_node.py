@@ -1,4 +1,4 @@
-# Bug M7097: open.
+# Bug M7097: fixed.
 """CRASH of a node. It takes no fault: a hard limit of 1,024 open files, and some hundreds of logs that a node's
 workers keep open. Seen: four actors on one node have 200 logs each, far within their own limits. As they append
 their second lines, the node exits: "the disk failed at .../blobs: Too many open files". The answers are still right,

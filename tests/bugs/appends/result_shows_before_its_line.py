@@ -1,4 +1,4 @@
-# Bug F7031: open.
+# Bug F7031: fixed.
 """LOST data, in silence, until the machine is back. One ordinary fault: it dies between a save and a write. This is
 F3400, which has no expected failure. A task appends twenty lines and returns. Its result is saved with the last ten,
 and its machine dies before the node has written those. The driver gets the result, no disk has the lines, and

@@ -1,4 +1,4 @@
-# Bug F7051: open.
+# Bug F7051: fixed.
 """ERROR, with no fault: `tar` fails on a log that nobody is writing to. An actor appends a few lines to its log,
 flushes them and replies. The driver then archives the folder. `tar` says "file changed as we read it" and exits with
 1, so `check=True` raises. Right: it exits with 0, as it does when the driver waits for two seconds first (the

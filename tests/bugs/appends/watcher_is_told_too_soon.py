@@ -1,4 +1,4 @@
-# Bug F7041: open.
+# Bug F7041: fixed.
 """WRONG answer, with no fault: a program that waits for a file to be closed is told so while a task is still writing
 it. A task opens a file for appending, writes ten lines over a second, and closes it. An outside program takes each
 file of that folder at `IN_CLOSE_WRITE`, as `inotifywait -e close_write` and uploaders do. It gets a file of one

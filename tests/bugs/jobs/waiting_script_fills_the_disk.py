@@ -1,4 +1,4 @@
-# Bug M7105: open.
+# Bug M7105: fixed.
 """ERROR that ends a job, with no fault. A submitted script gets one gradient of 8 MB after another from tasks, adds
 each to its weights, and drops it. So it holds 8 MB at a time. The node's disk has 2 GB. Seen: every value that it
 has ever read is kept, and `OutOfDiskError` ends the job, with the advice to drop refs. On three nodes and a large

@@ -1,4 +1,4 @@
-# Bug M7109: open.
+# Bug M7109: fixed.
 """PROMISE. No fault is needed to lose the checkpoints, and one death shows it. `upwell node` is started with one
 spare descriptor open: a pipe, as a shell's `<(command)`, a wrapper script or a CI runner leaves one. Every worker
 inherits it, so no actor on that node ever gets a periodic snapshot. The warning blames the actor ("its descriptor 3

@@ -1,4 +1,4 @@
-# Bug M7100: open.
+# Bug M7100: fixed.
 """HANG, with a warning after 10 s. It takes one ordinary fault: a node dies, and is started again. Seen: a loop
 makes a short-lived evaluator with a GPU and a core. An async actor loses its machine, and is recovered on the GPU's.
 The loop goes on while that machine is down. Once it is *back*, and idle, no evaluator starts in 80 s, and by the

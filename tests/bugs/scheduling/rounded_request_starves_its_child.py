@@ -1,4 +1,4 @@
-# Bug M7101: open.
+# Bug M7101: fixed.
 """HANG, with no warning. It takes no fault: over eight queued tasks that each ask for another amount of a resource.
 By the code, `memory` counts too. Seen: a node has 100 slots. Each of 16 tasks asks for 51 to 66 of them, so they run
 one at a time, and each waits for a child that asks for the rest. No task ever ends. The first holds 51,

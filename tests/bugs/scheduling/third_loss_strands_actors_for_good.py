@@ -1,4 +1,4 @@
-# Bug M7108: open.
+# Bug M7108: fixed.
 """A broken promise, with three deaths or drains, however far apart: the actors are then never spread out again. Four
 nodes of two cores run eight busy one-core actors. One node is killed, and started again. Twice its actors come back
 to it within about 20 s. The third time it stays empty for good, and they share other actors' cores. Nothing warns.

@@ -1,4 +1,4 @@
-# Bug M7111: open.
+# Bug M7111: fixed.
 """A broken promise, with no fault: each placement group that ends costs time for every group that is waiting. A
 sweep asks for 3,000 one-core groups at once, on six cores, and then removes them. That takes the nodes 15 to 21 ms
 of processor time for each group. Asked for a hundred at a time (the control), each takes 3 to 7. With 10,000

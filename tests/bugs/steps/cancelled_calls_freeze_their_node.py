@@ -1,4 +1,4 @@
-# Bug M7102: open.
+# Bug M7102: fixed.
 """A broken promise, with no fault: cancelling a long queue of actor calls freezes the actor's whole node. A task has
 queued 60,000 calls for a slow actor, and is cancelled. Another actor on that node then answers nothing for tens of
 seconds, and the node is not declared dead, so nothing moves. The time grows as the square of the queue. A loop of

@@ -1,4 +1,4 @@
-# Bug M7106: open.
+# Bug M7106: fixed.
 """ERROR in place of a result, after 65 kills of one task's worker, however far apart. A long task with
 `checkpoint="every_output"` sends native draws to an actor. Its worker is killed again and again, and gets further
 each time. Only failures in a row end in an error. But the 65th kill throws its output snapshots away, so it is

@@ -1,4 +1,4 @@
-# Bug M7099: open.
+# Bug M7099: fixed.
 """HANG, with one fault: while a volume that one task logs to is frozen, nothing on that task's node is answered. The
 volume is not the node's own. It is frozen as `fsfreeze` does for a backup. An actor on that node, which uses no
 file, answers no call for as long as that lasts (60 s here). `upwell status` calls the node ready, nothing is moved,

@@ -1,4 +1,4 @@
-# Bug M7098: open.
+# Bug M7098: fixed.
 """HANG, with no warning. One ordinary fault: a disk that only one task writes to stops answering. A task keeps a log
 open on a data disk, and that disk hangs (here by `fsfreeze`, as during a volume's snapshot). All other work on that
 node then waits for as long as the disk does, though it uses no file. The node's own disk is sound, and `upwell

@@ -262,7 +262,7 @@ fn a_crowded_node_keeps_its_brief_tasks_and_runs_the_overdue_in_order() {
     let (mut local, now) = among_actors(0.5);
     for depth in 0..4 {
         let task = arrival(work_item(depth.into()), one_cpu(Class::Task), depth, BRIEF_TASK);
-        local.push(now + BRIEF_TASK * depth.into(), task, Mobility::Free);
+        local.push(now + BRIEF_TASK * depth, task, Mobility::Free);
     }
     assert_eq!(local.surplus_at(), Some(now + CROWDED_WAIT));
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| local.start(now + 2 * OVERDUE))), [0, 1, 2, 3].map(work_item));
