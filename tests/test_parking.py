@@ -40,6 +40,7 @@ TRAINING = """
     print(totals)
     sys.exit(5)
 """
+LEFT_BY_A_FAILURE = ["address", "cluster.key", "lock", "nodes", "output.log", "run.json"]
 
 
 @pytest.fixture
@@ -106,9 +107,10 @@ def test_a_job_goes_on_through_allocations_of_other_sizes_however_each_ends(allo
     assert (tmp_path / "steps").read_text().split() == list(map(str, range(400)))
     expected = ["stage 0 2.0", "stage 1 5.0", "stage 2 1.0", "stage 3 4.0", str([sum(range(400))] * 4)]
     assert (tmp_path / "run/output.log").read_text().splitlines() == expected
-    assert sorted(it.name for it in (tmp_path / "run").iterdir()) == ["lock", "output.log", "run.json"]
+    assert sorted(it.name for it in (tmp_path / "run").iterdir()) == LEFT_BY_A_FAILURE
     tasks, output = allocate(2, *words)
     assert statuses_of(tasks) == [5, 0] and "has ended already" in output()
+    assert sorted(it.name for it in (tmp_path / "run").iterdir()) == LEFT_BY_A_FAILURE
     assert json.loads((tmp_path / "run/run.json").read_text())["name"] == "run"
 
 
@@ -130,6 +132,39 @@ def test_machines_find_each_other_anew_though_the_first_had_died_before_the_rest
         tasks, output = allocate(2, "train.py")
         assert statuses_of(tasks) == [5, 0], output()
     assert (tmp_path / "steps").read_text().split() == list(map(str, range(400)))
+
+
+def test_the_data_goes_only_once_the_output_is_written_and_the_jobs_that_it_submitted_have_ended(allocate, tmp_path):
+    launcher = """
+        from ray.job_submission import JobSubmissionClient
+        JobSubmissionClient().submit_job(entrypoint="python trial.py")
+        print("submitted")
+    """
+    write_files(tmp_path, {"sweep.py": launcher, "trial.py": "import time; time.sleep(5); open('tried', 'x')"})
+    write_files(tmp_path, {"run/lock": ""})
+    (tmp_path / "run/output.log.draft").symlink_to("/dev/full")
+    tasks, output = allocate(1, "sweep.py")
+    assert statuses_of(tasks) == [1] and "its data stays" in output(), output()
+    assert (tmp_path / "tried").exists()
+    (tmp_path / "run/output.log.draft").unlink()
+    tasks, output = allocate(1, "sweep.py")
+    assert statuses_of(tasks) == [0], output()
+    assert (tmp_path / "run/output.log").read_text() == "submitted\n"
+    assert sorted(it.name for it in (tmp_path / "run").iterdir()) == ["lock", "output.log", "run.json"]
+
+
+def test_a_warning_is_answered_by_a_requeue_though_the_controller_is_busy_at_first(allocate, tmp_path):
+    scontrol = f"""#!/bin/sh
+        [ -e {tmp_path}/asked ] && echo "$@" > {tmp_path}/requeued && exit 0
+        echo "Socket timed out on send/recv operation" >&2 && : > {tmp_path}/asked && exit 1
+    """
+    write_files(tmp_path, {"train.py": TRAINING, "scontrol": scontrol})
+    (tmp_path / "scontrol").chmod(0o755)
+    tasks, output = allocate(1, "train.py")
+    until(lambda: "stage 0" in output())
+    tasks[0].send_signal(signal.SIGUSR1)
+    assert statuses_of(tasks) == [os.EX_TEMPFAIL]
+    assert (tmp_path / "requeued").read_text() == "requeue 7\n"
 
 
 def is_taken(port):

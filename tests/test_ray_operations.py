@@ -1,10 +1,12 @@
 """`ray.job_submission` and `ray.util.state`, as frameworks use them."""
 
 import os
+import subprocess
 
 import pytest
 
 from support import run_upwell, write_files
+from upwell._as_ray import entrypoints
 
 TRAINING = """
     import os, sys, time, ray
@@ -114,3 +116,25 @@ def test_actors_tasks_and_nodes_are_listed_for_a_driver_and_for_a_task(own_clust
     target = [] if is_private else ["--dir", own_cluster.directory]
     done = run_upwell("run", *target, "lister.py", cwd=tmp_path, env=os.environ | WITH_SUPPORT)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "';' a\\ b \"c\\$\\\"\\d\" '$HOME ~ *'",
+        "a#b --glob=*.txt x=[1,[2]] +y={z:1} ~no.such.user",
+        "a \\\n  b\\\nc é ''\n",
+    ],
+)
+def test_an_entrypoint_that_is_taken_has_the_words_that_a_shell_would_give_it(arguments, tmp_path):
+    given = subprocess.check_output(["bash", "-c", f"printf '%s\\0' {arguments}"], cwd=tmp_path, text=True)
+    assert entrypoints.parse(f"A='$1' python a.py {arguments}") == ({"A": "$1"}, ["a.py", *given.split("\0")[:-1]])
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ["~", "~/a", "~root", "out=~/a", "*.pt", "a?", "[ab]", "{a,b}", "# a", "a\nb", "a;", '"$A"', "`a`", "'a"],
+)
+def test_an_entrypoint_of_which_a_shell_would_make_more_is_refused(arguments):
+    with pytest.raises(ValueError, match="runs no shell"):
+        entrypoints.parse(f"python a.py {arguments}")

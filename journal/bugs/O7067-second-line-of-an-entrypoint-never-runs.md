@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. `submit_job` is given an entrypoint of two lines, as from a block of YAML: one trains, and the next evaluates. No fault. Seen: the second line becomes the first script's arguments. Right: both run, or it is refused.
 
-**Cause, from reading.** `_as_ray/path/ray/job_submission.py:159` takes a newline for a space. It passes `~`, `*`, `{a,b}` and `# ...` on as they are, too: see `entrypoints_tilde_loses_the_results`. Yet it refuses a quoted `';'`, which is plain text.
+**Cause.** The entrypoint was split as a shell would, and then searched for a few things that a shell would have done. A newline passed for a space.
 
-**Fix.** None yet. The tester proposed: refuse an unquoted newline, `#`, `*`, `?` or `{`, and judge words before their quotes are removed.
+**Fix.** That of [O7062](O7062-entrypoints-tilde-loses-the-results.md).
 
 **Test.** `tests/bugs/jobs/second_line_of_an_entrypoint_never_runs.py`.

@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. `upwell submit --env NAME` passes on a variable whose value has a `$`, as a password, a template or a pattern may. No fault. Seen: `${STEP}` is cut out, and `$HOME` is replaced. There is no way to escape either. The control's value has no `$`.
 
-**Cause, from reading.** `_commands/projects.py:87` merges it into `env_vars`, which `_worker/startup/fork_server.py:48` expands on the node. That is Ray's rule for `env_vars`, but no page gives it. A quoted `NAME='$x'` in an entrypoint is expanded too.
+**Cause.** These values joined `env_vars`, which a node expands, as Ray does.
 
-**Fix.** None yet. The tester proposed: send these values as literal ones.
+**Fix.** They are escaped first (`_core/literal_values.py`), in a way that every release's node undoes. So the runtime context's `runtime_env` shows such a value escaped.
 
 **Test.** `tests/bugs/jobs/shells_variable_is_rewritten.py`.

@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. `ray.util.state.get_actor` is asked about an actor that waits for a GPU. No fault. Seen: ALIVE, while `list_actors` says PENDING_CREATION. Each question also leaves a call in the actor's queue, and takes a second if it is busy. `name`, `class_name` and `node_id` raise. Right: the two agree. The control's actor needs no GPU.
 
-**Cause, from reading.** `_as_ray/path/ray/util/state/__init__.py:133-143` calls the actor, and takes silence for life.
+**Cause.** `get_actor` called the actor, and took silence for life.
 
-**Fix.** None yet. The tester proposed: look in the listing first.
+**Fix.** It reads the listing, and calls only an actor that is not there. A replay of format 38 still makes its call.
 
 **Test.** `tests/bugs/jobs/unplaced_actor_is_called_alive.py`.

@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. SECURITY. No fault. A program calls `JobSubmissionClient.submit_job` with a `runtime_env` whose `env_vars` hold an API key, as is usual on Ray. Another user of the machine, who has no key, reads that value in the list of processes. It should not be there: on Ray it goes in the body of a request. With `--control` the job is submitted by `upwell submit --env NAME`, which keeps the value off command lines.
 
-**Cause, from reading.** python/upwell/_as_ray/path/ray/job_submission.py, `submit_job`, starts `upwell submit --runtime-env-json=...` with all of it as an argument. That stays in /proc until the command has started and has checked the name with every node.
+**Cause.** `submit_job` gave the whole `runtime_env` to `upwell submit` as an argument.
 
-**Fix.** None yet. The tester proposed: hand it over by a variable or a pipe.
+**Fix.** It goes by standard input (`--runtime-env-json -`), and from the command to its driver by an unnamed file. The script's own arguments are still on a command line, as they are on Ray.
 
 **Test.** `tests/bugs/security/job_client_shows_secrets_to_other_users.py`.

@@ -60,8 +60,9 @@ def working_folder() -> str:
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
 
-def listing(address: str, things: str) -> str:
-    """As `upwell list --json` has "actors", "tasks" or "jobs". By a node's socket, only that node's work."""
+def listing(address: str, things: str, driver: str | None = None) -> str:
+    """JSON of the `rows` that `upwell list` has of "actors", "tasks" or "jobs", and of the nodes that are `silent` or
+    `crowded`. By a node's socket, only that node's work. With a `driver`, only its own work that is not detached."""
 
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
@@ -1266,6 +1267,14 @@ class Variables:
     @staticmethod
     def read(name: bytes, present: bytes | None, is_input: bool) -> bytes | None:
         """The value that this step is to see. It is recorded if it `is_input`."""
+
+    @staticmethod
+    def is_scratch(name: bytes) -> bool:
+        """Whether it is a name such as TMPDIR."""
+
+    @staticmethod
+    def keep_usable(name: bytes, former: bytes, present: bytes) -> bool:
+        """Whether a process can go on with the value that it had. A scratch folder that has gone is made again."""
 
     @staticmethod
     def settle(name: bytes) -> None:

@@ -175,7 +175,7 @@ pub struct Submit {
     /// A package to install for the job, as pip takes it, or a .txt file of requirements. It may be repeated
     #[arg(long, value_name = "REQUIREMENT")]
     pub pip: Vec<String>,
-    /// The job's `runtime_env`, to which the other flags add
+    /// The job's `runtime_env`, to which the other flags add. With `-` it is read from standard input
     #[arg(long, value_name = "JSON")]
     pub runtime_env_json: Option<String>,
     /// How long the job's actors may stay busy once its script has ended, or `inf`

@@ -1,10 +1,12 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
 use std::io::{self, Write};
-use std::os::unix::{ffi::OsStrExt, process::CommandExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::{ffi::OsStrExt, fs::FileExt, process::CommandExt};
 use std::process::{self, Command, Stdio};
-use std::{path::PathBuf, thread, time::Duration};
+use std::{fs::File, path::PathBuf, thread, time::Duration};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 use upwell_client::Viewing;
 use upwell_link::{KEY_FILE_VARIABLE, boot, tls::Tls};
@@ -69,6 +71,10 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
     }
     let working_dir = working_dir.as_ref().map(|folder| folder.as_os_str().as_bytes());
     let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
+    let runtime_env = match args.runtime_env_json.as_deref() {
+        Some("-") => Some(io::read_to_string(io::stdin()).at("standard input".as_ref())?),
+        given => given.map(str::to_owned),
+    };
     let claim = claim_of(args);
     let scene = claim.is_some().then(|| Ok::<_, Error>(Scene::of(&mut watch::line(target)?)?)).transpose()?;
     let options = json!({
@@ -76,11 +82,14 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
         "claim": claim.map(|Claim { resources, priority }| (resources.cpu, resources.gpus(), priority)),
         "name": name, "working_dir": working_dir, "excludes": exclude, "variables": env, "linger_ms": linger_ms,
         "pause_on_error": pause_on_error, "is_module": !module.is_empty(),
-        "pip": args.pip, "runtime_env": args.runtime_env_json,
+        "pip": args.pip, "runtime_env": runtime_env,
     });
-    // Not as an argument, which every user could read.
+    // Every user could read an argument, and a variable holds only 128 kB.
+    let file = memfd_create("options", MemfdFlags::empty()).map(File::from).map_err(io::Error::from);
+    let file = file.and_then(|file| file.write_all_at(options.to_string().as_bytes(), 0).map(|()| file));
+    let file = file.at(&python.executable)?;
     let mut command = driver(python, if *wait { "run" } else { "submit" }, target)?;
-    command.env(OPTIONS_VARIABLE, options.to_string()).envs(environment_of(mode));
+    command.env(OPTIONS_VARIABLE, file.as_raw_fd().to_string()).envs(environment_of(mode));
     Err(command.args(module).args(script).exec()).at(&python.executable)
 }
 

@@ -142,8 +142,10 @@ mod _native {
     }
 
     #[pyfunction]
-    fn listing(py: Python, address: &str, things: &str) -> PyResult<String> {
-        let rows = py.detach(|| upwell_watch::listing::as_json(&address.parse()?, things));
+    #[pyo3(signature = (address, things, driver=None))]
+    fn listing(py: Python, address: &str, things: &str, driver: Option<&str>) -> PyResult<String> {
+        let driver = driver.map(upwell_recorder::ids::parse_id).transpose()?;
+        let rows = py.detach(|| upwell_watch::listing::as_json(&address.parse()?, things, driver));
         rows.map_err(|error| PyConnectionError::new_err(error.to_string()))
     }
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use upwell_protocol::jobs::{Block, Entry, Exit, JobQuery, JobReport, Listing, Origin, Page, Standing, Stream};
-use upwell_protocol::{CallerId, NodeId, ObjectId, Peer, codec};
+use upwell_protocol::{CallerId, NodeId, ObjectId, Peer, View, codec};
 
 use crate::line::{Error, Line, unix_s};
 use crate::words;
@@ -27,6 +27,12 @@ pub fn list(line: &mut Line) -> Result<(Vec<JobReport>, Vec<NodeId>), Error> {
     // A primary that has just been replaced may still answer.
     jobs.dedup_by_key(|job| job.driver);
     Ok((jobs, silent))
+}
+
+/// The homes of those that have no primary, and may come back with work.
+pub fn waiting_shards(view: &View) -> impl Iterator<Item = NodeId> {
+    let shards = view.shards.iter().filter(|(_, it)| !it.lost && !it.last_in_sync.is_empty());
+    shards.filter(|(_, it)| it.primary.is_none()).map(|(shard, _)| shard.home())
 }
 
 /// By its name, or by its script's if only one has that, or by its own ID or its driver's.
@@ -96,6 +102,7 @@ pub fn mishap(job: &JobReport) -> Option<String> {
 pub fn summary(job: &JobReport) -> String {
     let ago = |at_ms: u64| words::duration(((unix_s() * 1e3) as u64).saturating_sub(at_ms) * 1000);
     let (name, owner, command) = (name(job), &job.description.owner, &job.description.command);
+    let [name, owner, command] = [name, owner, command].map(words::printable);
     let begun = format!("The job {name} was submitted by {owner} {} ago, as `{command}`.", ago(job.submitted_ms));
     if let Some(why) = &job.pause {
         return format!("{begun} It waits for `upwell resume`, since {why}.");

@@ -1,13 +1,13 @@
 //! Rows of nodes, jobs, actors, tasks and spans. Their fields are what `--json` prints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use upwell_link::Address;
 use upwell_protocol::jobs::JobQuery;
 use upwell_protocol::metrics::Reading;
-use upwell_protocol::watch::{Observation, Origin, Query, State, WorkItemReport};
-use upwell_protocol::{Duty, Member, NodeId, UNIT, View};
+use upwell_protocol::watch::{MAX_LISTED, Observation, Origin, Query, State, WorkItemReport};
+use upwell_protocol::{CallerId, Duty, Member, NodeId, Peer, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
 use crate::programs::{ProgramRow, Programs};
@@ -17,6 +17,35 @@ use crate::{jobs, words};
 /// The class of the actor that runs a submitted script.
 pub const SCRIPT_CLASS: &str = "SubmittedScript";
 pub const SCRIPT_METHOD: &str = "run_submitted_script";
+
+/// With what it may lack.
+#[derive(Serialize)]
+pub struct Listed<T> {
+    pub rows: Vec<T>,
+    /// The nodes that have not answered, or whose shards have not.
+    pub silent: BTreeSet<String>,
+    /// Those that have listed as many as they can.
+    pub crowded: BTreeSet<String>,
+}
+
+impl<T> Listed<T> {
+    pub fn new(rows: Vec<T>, silent: impl IntoIterator<Item = NodeId>) -> Self {
+        Listed { rows, silent: silent.into_iter().map(|it| it.to_string()).collect(), crowded: BTreeSet::new() }
+    }
+}
+
+impl Listed<WorkRow> {
+    fn add(&mut self, sighting: &Sighting, view: &View) {
+        let work_items = &sighting.seen.account.work_items;
+        self.crowded.extend((work_items.len() >= MAX_LISTED).then(|| sighting.node().to_string()));
+        self.rows.extend(work_items.iter().map(|work_item| WorkRow::new(work_item, sighting.node(), view)));
+    }
+}
+
+fn unheard(asked: &[Peer], heard: impl Iterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
+    let heard = BTreeSet::from_iter(heard);
+    asked.iter().map(|peer| peer.node).filter(move |node| !heard.contains(node))
+}
 
 #[derive(Clone, Default, Serialize)]
 pub struct NodeRow {
@@ -171,17 +200,23 @@ pub fn nodes(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<
 }
 
 /// The tasks or the actors that `query` asks for. Nodes are asked only until there are enough.
-pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) -> Result<Vec<WorkRow>, Error> {
+pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) -> Result<Listed<WorkRow>, Error> {
     let (peers, view) = (line.peers(only)?, line.view()?);
-    let sightings = peers.chunks(NODES_PER_S).flat_map(|page| line.ask(page, |_| query.clone()));
-    let rows = sightings.flat_map(|it| {
-        Vec::from_iter(it.seen.account.work_items.iter().map(|work_item| WorkRow::new(work_item, it.node(), &view)))
-    });
-    Ok(rows.take(limit).collect())
+    let mut listed = Listed::new(Vec::new(), jobs::waiting_shards(&view).filter(|_| only.is_none()));
+    for page in peers.chunks(NODES_PER_S) {
+        let sightings = line.ask(page, |_| query.clone());
+        listed.silent.extend(unheard(page, sightings.iter().map(Sighting::node)).map(|node| node.to_string()));
+        sightings.iter().for_each(|sighting| listed.add(sighting, &view));
+        if listed.rows.len() >= limit {
+            break;
+        }
+    }
+    listed.rows.truncate(limit);
+    Ok(listed)
 }
 
-pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<JobRow>, Error> {
-    let (peers, (submitted, _)) = (line.peers(only)?, jobs::list(line)?);
+pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Listed<JobRow>, Error> {
+    let (peers, (submitted, silent)) = (line.peers(only)?, jobs::list(line)?);
     let sightings = line.ask(&peers, |_| Query { actors: u32::MAX, programs: u32::MAX, ..Query::default() });
     let mut programs = Programs::default();
     sightings.iter().for_each(|sighting| programs.hear(sighting));
@@ -214,7 +249,7 @@ pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<J
     let ended = rows.partition_point(|row| row.program.as_ref().is_some_and(|it| it.ended_s.is_none()));
     rows.splice(ended..ended, idle);
     rows.truncate(limit);
-    Ok(rows)
+    Ok(Listed::new(rows, unheard(&peers, sightings.iter().map(Sighting::node)).chain(silent)))
 }
 
 /// Whether this is the actor that runs a submitted script, or its call.
@@ -222,15 +257,15 @@ pub fn is_script(work_item: &WorkItemReport) -> bool {
     [SCRIPT_CLASS, SCRIPT_METHOD].contains(&work_item.label.as_str())
 }
 
-pub fn metrics(line: &mut Line, only: Option<NodeId>) -> Result<Vec<NamedMetricRow>, Error> {
-    let (peers, (submitted, _)) = (line.peers(only)?, jobs::list(line)?);
+pub fn metrics(line: &mut Line, only: Option<NodeId>) -> Result<Listed<NamedMetricRow>, Error> {
+    // A shard that does not list its jobs is not saving yet, and keeps its readings back too.
+    let (peers, (submitted, silent)) = (line.peers(only)?, jobs::list(line)?);
     let readings = line.ask_of_jobs::<Vec<Reading>>(&peers, &JobQuery::Metrics);
     let names: BTreeMap<_, _> = submitted.iter().map(|job| (job.driver.to_string(), jobs::name(job))).collect();
     let rows = user_metrics::rows(readings.iter().map(|(node, readings)| (*node, &readings[..])));
-    Ok(rows
-        .into_iter()
-        .map(|row| NamedMetricRow { job: names.get(&row.driver).map(|it| it.to_string()), row })
-        .collect())
+    let named = |row: MetricRow| NamedMetricRow { job: names.get(&row.driver).map(|it| it.to_string()), row };
+    let silent = unheard(&peers, readings.iter().map(|(node, _)| *node)).chain(silent);
+    Ok(Listed::new(rows.into_iter().map(named).collect(), silent))
 }
 
 pub(crate) fn spans_of(sighting: &Sighting) -> impl Iterator<Item = SpanRow> {
@@ -260,15 +295,17 @@ pub fn spans_as_json(address: &Address) -> Result<String, Error> {
 }
 
 /// The "jobs", "actors" or "tasks". By a node's socket it is only that node's actors or tasks.
-pub fn as_json(address: &Address, things: &str) -> Result<String, Error> {
+/// With a `driver`, it is the work that a stop of that one's program would end.
+pub fn as_json(address: &Address, things: &str, driver: Option<CallerId>) -> Result<String, Error> {
     let all_if = |wanted| if things == wanted { u32::MAX } else { 0 };
-    let query = Query { actors: all_if("actors"), tasks: all_if("tasks"), ..Query::default() };
+    let query = Query { actors: all_if("actors"), tasks: all_if("tasks"), driver, ..Query::default() };
     Ok(match address {
         Address::Local(socket) => {
             let sighting = Sighting::local(socket, &query)?;
             let view = sighting.seen.status.view.as_ref().ok_or(Error::NoView)?;
-            let rows = sighting.seen.account.work_items.iter().map(|it| WorkRow::new(it, sighting.node(), view));
-            serde_json::json!(Vec::from_iter(rows))
+            let mut listed = Listed::new(Vec::new(), []);
+            listed.add(&sighting, view);
+            serde_json::json!(listed)
         }
         _ if things == "jobs" => serde_json::json!(jobs(&mut Line::open(address)?, None, usize::MAX)?),
         _ => serde_json::json!(work(&mut Line::open(address)?, None, &query, usize::MAX)?),

@@ -129,3 +129,8 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
     };
     format!("{subject} {what}")
 }
+
+/// Users' text, with each character that a terminal would obey spelt out.
+pub fn printable(text: &str) -> String {
+    text.chars().map(|it| if it.is_control() { it.escape_debug().to_string() } else { it.to_string() }).collect()
+}

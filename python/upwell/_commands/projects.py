@@ -14,10 +14,11 @@ from pathlib import Path
 from typing import Any
 
 from upwell._commands.script import Entry
-from upwell._core import environments, ray_libraries
+from upwell._core import environments, literal_values, ray_libraries
 from upwell._driver.connection import program_name
 
 _OPTIONS_VARIABLE = "UPWELL_SUBMIT_OPTIONS"
+"""Has the descriptor of a file with them."""
 _MAX_COMMAND_CHARS = 2000
 _LARGEST_SHOWN = 3
 
@@ -30,7 +31,8 @@ class Project:
     """Making one reads all that is to be sent, so bad input is refused before the cluster hears of it."""
 
     def __init__(self, words: list[str]) -> None:
-        options = json.loads(os.environ.pop(_OPTIONS_VARIABLE))
+        with open(int(os.environ.pop(_OPTIONS_VARIABLE)), "rb") as sent:
+            options = json.load(sent)
         self.name: str | None = options["name"]
         self.linger_ms: int | None = options["linger_ms"]
         self.may_pause: bool = options["pause_on_error"]
@@ -48,7 +50,8 @@ class Project:
             self.script = words[0]
         else:
             self.path = _script_at(words[0], self.folder)
-            sys.path[:0] = map(str, filter(None, [os.path.dirname(self.path), self.folder, ray_libraries.FOLDER]))
+            beside = _folder_linked_to(self.path) or os.path.dirname(self.path)
+            sys.path[:0] = map(str, filter(None, [beside, self.folder, ray_libraries.FOLDER]))
             self.script = program_name(self.path)
         with tokenize.open(self.path) as file:
             self.source = file.read()
@@ -64,7 +67,13 @@ class Project:
     def entry(self) -> Entry | None:
         is_inside = self.folder and Path(self.path).is_relative_to(self.folder)
         place = os.path.relpath(self.path, self.folder) if is_inside else None
-        return Entry(self.module, place) if self.module or place else None
+        if (
+            (beside := _folder_linked_to(self.path))
+            and self.folder
+            and Path(beside).is_relative_to(real := self.folder.resolve())
+        ):
+            beside = os.path.relpath(beside, real)
+        return Entry(self.module, place, beside) if self.module or place else None
 
     @property
     def command(self) -> str:
@@ -84,7 +93,7 @@ def _runtime_env(options: dict[str, Any]) -> dict[str, Any]:
     try:
         environments.check("--runtime-env-json", given := json.loads(options["runtime_env"] or "{}"))
         given = {key: value for key, value in given.items() if value is not None}
-        given["env_vars"] = given.get("env_vars", {}) | dict(options["variables"])
+        given["env_vars"] = given.get("env_vars", {}) | literal_values.escaped(dict(options["variables"]))
         given["excludes"] = [*given.get("excludes", ()), *options["excludes"]]
         if options["working_dir"] is not None:
             given["working_dir"] = os.fsdecode(bytes(options["working_dir"]))
@@ -95,6 +104,11 @@ def _runtime_env(options: dict[str, Any]) -> dict[str, Any]:
     except (NotImplementedError, TypeError, ValueError) as error:
         raise Refusal(f"--runtime-env-json is not valid: {error}") from None
     return given
+
+
+def _folder_linked_to(script: str) -> str | None:
+    """That is where `python` would look for its modules."""
+    return os.path.dirname(os.path.realpath(script)) if os.path.islink(script) else None
 
 
 def _folder_at(text: str) -> Path:

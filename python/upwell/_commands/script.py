@@ -46,6 +46,8 @@ _SIGNALLED = 128
 _REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
 STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
 """The second has a native handler, for a script that never comes back to Python."""
+_STOPPED = 1
+"""The status of a script that has been stopped, whatever it makes of that."""
 _BRIEF_LIFETIME_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
@@ -71,6 +73,8 @@ class Entry(NamedTuple):
     module: str | None
     place: str | None
     """Within its job's `working_dir`."""
+    beside: str | None = None
+    """If it is a link, the folder of the file that it leads to. That is relative too, if it can be."""
 
 
 class _Arguments(list[str]):
@@ -135,6 +139,7 @@ class Script:
 
     family = ""
     entry: Entry | None = None
+    _is_stopping = False
 
     as_submitted = staticmethod(submitted_folders.as_submitted)
     read = staticmethod(submitted_folders.read)
@@ -157,7 +162,8 @@ class Script:
         self.coming_runs: set[int] = set()
         """The output snapshot ahead of one is kept in reserve while it lasts."""
         self._older_groups: list[str] = []
-        signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
+        signal.signal(STOP_SIGNALS[0], lambda *_: self._hear_stop() if process.is_script else None)
+        self._workers_handler = signal.getsignal(signal.SIGTERM)
         _note_handlers()
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors(self._output))
@@ -295,15 +301,23 @@ class Script:
             os.setpgid(0, 0)
         thread.run = None  # So no savepoint is taken from here on.
         process.end_output_snapshots()
-        self._output.end(status % 256, is_orderly, successor)
+        self._output.end(_STOPPED if self._is_stopping else status % 256, is_orderly, successor)
+
+    def _hear_stop(self) -> None:
+        """A script with a handler for SIGTERM may save its work, until `upwell stop` sends its second signal."""
+        self._is_stopping, handler = True, signal.getsignal(signal.SIGTERM)
+        with contextlib.suppress(OSError), unrecorded():
+            os.write(2, b"upwell: the job has been stopped\n")
+        if callable(handler) and handler is not self._workers_handler:
+            signal.raise_signal(signal.SIGTERM)
+        else:
+            _thread.start_new_thread(self._stop, ())
 
     def _stop(self) -> NoReturn:
         """It ends with a result, since that has its output. Its node ends its descendants."""
         self._ending.acquire()
         Leftovers.release_set_apart()
-        with contextlib.suppress(OSError):
-            os.write(2, b"upwell: the job has been stopped\n")
-        self._output.end(1, False, None)
+        self._output.end(_STOPPED, False, None)
 
 
 class _EngineDescriptors:
@@ -481,7 +495,7 @@ def _enter(entry: Entry, path: str, namespace: dict[str, Any]) -> str:
         path = sys.argv[0] = spec.origin or path
         namespace.update(__spec__=spec, __loader__=spec.loader, __package__=spec.parent, __cached__=spec.cached)
     else:
-        sys.path[:] = dict.fromkeys([os.path.dirname(path), *sys.path])
+        sys.path[:] = dict.fromkeys([os.path.abspath(entry.beside or os.path.dirname(path)), *sys.path])
         sys.argv[0] = entry.place or path
     return path
 

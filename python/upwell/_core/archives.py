@@ -44,6 +44,11 @@ def build(
     entries, size_bytes = [], 0
     for entry in entries_of(path, excludes, wants):
         entries.append(entry)
+        if any("\ud800" <= it <= "\udfff" for it in entry.name):
+            raise ValueError(
+                f"{os.fsencode(entry)!r} cannot be sent, since its name is not UTF-8. Rename it, or leave it out by "
+                "--exclude or runtime_env['excludes']."
+            )
         if (size_bytes := size_bytes + entry.stat().st_size) > LIMIT_BYTES:
             raise RuntimeEnvSetupError(
                 f"{path} has at least {size_bytes >> 20} MiB, which exceeds the maximum size of {LIMIT_BYTES >> 20} "

@@ -400,9 +400,9 @@ def _check_keywords(others: dict[str, Any]) -> None:
         raise RuntimeError(f"Unknown or unsupported keyword argument(s) to init(): {', '.join(unknown)}")
 
 
-def resolve(address: str | None) -> str | None:
+def resolve(address: str | None, *, heeds_variables: bool = True) -> str | None:
     """None stands for an embedded cluster."""
-    if address in (None, "auto"):
+    if heeds_variables and address in (None, "auto"):
         address = os.environ.get("UPWELL_ADDRESS") or os.environ.get("RAY_ADDRESS") or address
     if address is None:
         return running_here()

@@ -1,4 +1,4 @@
-# Bug O7074: open.
+# Bug O7074: fixed.
 """A sweep is a Slurm job array, and each member is `upwell slurm --resume`. One member asks to be requeued, and all
 are. It takes no fault: the last member nears its time limit, or gets USR1, as here. Seen, on a real Slurm: a member
 that had finished runs its batch script again, and a running one is killed and loses its machines. Right: only the

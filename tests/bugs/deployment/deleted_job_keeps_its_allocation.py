@@ -1,4 +1,4 @@
-# Bug O7079: open.
+# Bug O7079: fixed.
 """A user ends the job of `upwell slurm --resume` by `upwell stop JOB && upwell delete JOB`, as a message of `submit`
 advises. No fault. Seen: the command stays, with all its machines idle. By reading, it then has Slurm requeue it at
 each time limit, without end. Right: it exits. The control only stops the job. Slurm's variables stand in for srun.

@@ -1,4 +1,4 @@
-# Bug O7078: open.
+# Bug O7078: fixed.
 """`upwell slurm --resume` is 45 s from its time limit. Slurm's controller is busy, and one `squeue` fails with
 "Socket timed out". It takes one ordinary fault. The data is safe. Seen: it does not ask again before the limit.
 Right: it does. In the control no question fails. Small scripts stand in for Slurm's commands.

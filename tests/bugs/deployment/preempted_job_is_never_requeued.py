@@ -1,4 +1,4 @@
-# Bug O7077: open.
+# Bug O7077: fixed.
 """A job of `sbatch --requeue` runs `upwell slurm --resume`, in a partition with `PreemptMode=REQUEUE` and a
 `GraceTime`. It is preempted. It takes one ordinary fault. The data is safe. Seen, on Slurm 22.05: the job is FAILED,
 with no restart. Right: it is PENDING again. The control's partition has no `GraceTime`.

@@ -1,4 +1,4 @@
-# Bug O7058: open.
+# Bug O7058: fixed.
 """LOST work, silent. No fault. A script submits a last task, which writes its results, and ends. Under `upwell
 submit` the task runs to its end. Under `upwell slurm --resume`, which runs "the script as a job", the nodes are
 killed a few seconds after the script, with time left in the allocation. Their folders are deleted, the status is 0,

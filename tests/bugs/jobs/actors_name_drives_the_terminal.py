@@ -1,4 +1,4 @@
-# Bug O7096: open.
+# Bug O7096: fixed.
 """An actor's name has a line end and an escape sequence, as one that was read from a file or a coloured log may. It
 is minor. No fault. Seen: `upwell list actors` prints both as they are, so the row breaks and an operator's screen is
 cleared. So do `list tasks`, for a task's name or resource, and `explain`, for a job's arguments. `list jobs` and

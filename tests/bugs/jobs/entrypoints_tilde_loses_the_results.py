@@ -1,4 +1,4 @@
-# Bug O7062: open.
+# Bug O7062: fixed.
 """`submit_job(entrypoint="python train.py --out ~/runs")`, which on Ray a shell expands. No fault. Seen: the job has
 SUCCEEDED, and its weights are in a folder named `~` inside its temporary copy of the `working_dir`, which a later
 job sweeps away. Right: they are in the home folder, or the job is refused. The control spells the path out.

@@ -1,4 +1,4 @@
-# Bug O7090: open.
+# Bug O7090: fixed.
 """A `working_dir` has one file whose name is not UTF-8, as after unpacking an old archive of meshes. No fault. Seen:
 "'utf-8' codec can't encode character '\\udce9' in position 3", and no file is named. Right: the job runs, or the
 message names the file. The control's name is UTF-8.

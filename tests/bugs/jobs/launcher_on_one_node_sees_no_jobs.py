@@ -1,4 +1,4 @@
-# Bug O7085: open.
+# Bug O7085: fixed.
 """A job is a sweep's launcher: it submits another by `JobSubmissionClient()`, and waits for it. The cluster has one
 node. No fault. Seen: `submit_job` raises "invalid value 'auto' for '--address'". `get_job_info` says that the job
 itself does not exist. The control has three nodes.

@@ -1,4 +1,4 @@
-# Bug O7089: open.
+# Bug O7089: fixed.
 """A script is submitted by a symbolic link, and imports a module that lies beside the real file. No fault. Seen:
 `ModuleNotFoundError`. The control submits the real path.
 """

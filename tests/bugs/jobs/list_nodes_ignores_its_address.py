@@ -1,4 +1,4 @@
-# Bug O7070: open.
+# Bug O7070: fixed.
 """A script that waits for a cluster to fill calls `ray.util.state.list_nodes(address=...)` without `init`. No fault.
 Seen: it starts a private node, and lists that one. Right: the three nodes at that address. The control calls `init`
 first.

@@ -1,4 +1,4 @@
-# Bug O7072: open.
+# Bug O7072: fixed.
 """A program counts its backlog by `ray.util.state.list_tasks(limit=10_000)`, with 3,000 tasks on one node. No fault.
 Seen: 2,000, with no warning. Right: 3,000, or a word that it is cut short. The control has 1,500. The default
 `limit` is silent too.

@@ -1,4 +1,4 @@
-# Bug O7088: open.
+# Bug O7088: fixed.
 """`submit_job` is given a requirements file with 1,800 hashes, as `uv export` or `pip-compile --generate-hashes` may
 write. No fault. Seen: `OSError: [Errno 7] Argument list too long`. `upwell submit --pip` takes the same file. The
 control has 100 hashes.

@@ -1,4 +1,4 @@
-# Bug O7087: open.
+# Bug O7087: fixed.
 """A launcher has `RAY_ADDRESS=http://127.0.0.1:8265`, as Ray's guide to jobs advises, and makes a
 `JobSubmissionClient()`. No fault. Seen: `ConnectionError`, "is not a cluster's address", even if the client is given
 that URL too. The control has no such variable.

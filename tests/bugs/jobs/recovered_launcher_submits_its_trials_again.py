@@ -1,4 +1,4 @@
-# Bug O7073: open.
+# Bug O7073: fixed.
 """A job is a sweep's launcher. It has submitted three trials by `submit_job`, and those calls have returned. Its
 machine dies before its next snapshot. It takes one ordinary fault. Seen: the replay submits trials again, mostly
 under new names, and they run a second time. In other runs the launcher fails, with "the name is taken" or "this

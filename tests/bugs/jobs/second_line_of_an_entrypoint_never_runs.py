@@ -1,4 +1,4 @@
-# Bug O7067: open.
+# Bug O7067: fixed.
 """`submit_job` is given an entrypoint of two lines, as from a block of YAML: one trains, and the next evaluates. No
 fault. Seen: the second line becomes the first script's arguments. Right: both run, or it is refused.
 """

@@ -1,4 +1,4 @@
-# Bug O7068: open.
+# Bug O7068: fixed.
 """`upwell submit --env NAME` passes on a variable whose value has a `$`, as a password, a template or a pattern may.
 No fault. Seen: `${STEP}` is cut out, and `$HOME` is replaced. There is no way to escape either. The control's value
 has no `$`.

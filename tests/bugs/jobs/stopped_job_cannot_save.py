@@ -1,4 +1,4 @@
-# Bug O7061: open.
+# Bug O7061: fixed.
 """A script saves its state when it gets SIGTERM, and `stop_job` stops it. No fault. Ray's `stop_job` sends SIGTERM,
 and kills 3 s later. No page lists a difference. Seen: neither the handler nor `finally` nor `atexit` runs, so
 nothing is saved. `upwell stop` is the same. Right: the file is there. The control sends the script SIGTERM itself.

@@ -1,4 +1,4 @@
-# Bug O7071: open.
+# Bug O7071: fixed.
 """`ray.util.state.get_actor` is asked about an actor that waits for a GPU. No fault. Seen: ALIVE, while
 `list_actors` says PENDING_CREATION. Each question also leaves a call in the actor's queue, and takes a second if it
 is busy. `name`, `class_name` and `node_id` raise. Right: the two agree. The control's actor needs no GPU.

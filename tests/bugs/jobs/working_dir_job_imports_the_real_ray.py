@@ -1,4 +1,4 @@
-# Bug O7091: open.
+# Bug O7091: fixed.
 """Broken A broken promise, with no fault. The lab's Ray is in a folder on `PYTHONPATH`, as with Lmod, Spack, Nix or
 `pip install --target`. A job is submitted with `--working-dir`. Seen: the script imports the installed Ray, with no
 warning. With Ray 2.61, a Tune script went on to start Ray's own node on that one machine (seen once), so nothing of

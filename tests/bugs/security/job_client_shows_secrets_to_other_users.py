@@ -1,4 +1,4 @@
-# Bug X7054: open.
+# Bug X7054: fixed.
 """SECURITY. No fault. A program calls `JobSubmissionClient.submit_job` with a `runtime_env` whose `env_vars` hold an
 API key, as is usual on Ray. Another user of the machine, who has no key, reads that value in the list of processes.
 It should not be there: on Ray it goes in the body of a request. With `--control` the job is submitted by `upwell

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use upwell_protocol::watch::Query;
-use upwell_watch::listing::{self, JobRow, NamedMetricRow, NodeRow, WorkRow};
+use upwell_watch::listing::{self, JobRow, Listed, NamedMetricRow, NodeRow, WorkRow};
 use upwell_watch::{FunctionRow, ProgramRow, unix_s, words};
 
 use super::args::{List, Things};
@@ -15,7 +15,7 @@ pub fn list(args: &List) -> Result<(), Error> {
         listing::work(line, args.node, &Query { tasks, actors, ..Query::default() }, asked as usize)
     };
     match args.things {
-        Things::Nodes => print(args, listing::nodes(line, args.node, asked as usize)?, nodes),
+        Things::Nodes => print(args, Listed::new(listing::nodes(line, args.node, asked as usize)?, []), nodes),
         Things::Jobs => print(args, listing::jobs(line, args.node, asked as usize)?, jobs),
         Things::Metrics => print(args, listing::metrics(line, args.node)?, metrics),
         Things::Actors => print(args, work(line, 0, asked)?, actors),
@@ -24,12 +24,21 @@ pub fn list(args: &List) -> Result<(), Error> {
     Ok(())
 }
 
-fn print<T: Serialize>(args: &List, mut rows: Vec<T>, lay_out: fn(&[T]) -> String) {
+fn print<T: Serialize>(args: &List, listed: Listed<T>, lay_out: fn(&[T]) -> String) {
+    let Listed { mut rows, silent, crowded } = listed;
     let has_more = rows.len() > args.limit as usize;
     rows.truncate(args.limit as usize);
     say(if args.json { serde_json::json!(rows).to_string() } else { lay_out(&rows) });
     if has_more {
         eprintln!("There are more: raise --limit, or choose a --node.");
+    } else if let Some(node) = crowded.first() {
+        eprintln!("There may be more: node {node} has listed as many as it can.");
+    }
+    if !silent.is_empty() {
+        let nodes = Vec::from_iter(silent).join(", ");
+        eprintln!(
+            "This is incomplete: node {nodes}, or its shard, has not answered. `upwell status` shows what is down."
+        );
     }
 }
 
@@ -87,7 +96,7 @@ fn jobs(rows: &[JobRow]) -> String {
         };
         let [name, owner, node, started, took, command] =
             [program.name, program.owner, it.node.clone(), started, took, program.command]
-                .map(|cell| cell.map_or("-".into(), |text| text.replace(char::is_control, " ")));
+                .map(|cell| cell.unwrap_or("-".into()));
         [it.id.clone(), name, owner, state, node, started, took, done, failed, left, command]
     };
     let heading = ["ID", "NAME", "OWNER", "STATE", "NODE", "STARTED", "TIME", "DONE", "FAILED", "LEFT", "COMMAND"];

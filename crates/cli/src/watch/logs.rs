@@ -13,7 +13,7 @@ use upwell_watch::jobs::{self, Batch, Reader};
 use upwell_watch::{Line, NODES_PER_S, words};
 
 use super::args::Logs;
-use crate::error::Error;
+use crate::error::{At, Error};
 
 /// For one round, over all nodes.
 const MAX_PRINTS: u32 = 20_000;
@@ -40,13 +40,17 @@ pub fn logs(args: &Logs) -> Result<(), Error> {
         // The mark of a gap, where its lines may have been.
         (Some(_), origin) => *origin == Origin::Engine && entry.at_ms == 0,
     };
-    let mut has_any = false;
+    let (mut has_any, mut written) = (false, Ok(()));
     read(&mut line, &job, args.follow, |Batch { entries, has_caught_up, .. }| {
         let mut wanted = entries.into_iter().filter(is_wanted).inspect(|_| has_any = true);
         let shown = wanted.try_for_each(|entry| screen.add(entry));
-        shown.and_then(|()| if has_caught_up && args.follow { screen.flush() } else { Ok(()) }).is_ok()
+        written = shown.and_then(|()| if has_caught_up && args.follow { screen.flush() } else { Ok(()) });
+        written.is_ok()
     })?;
-    _ = screen.finish();
+    match written.and_then(|()| screen.finish()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        written => written.at("standard output".as_ref())?,
+    }
     if let Some(actor) = actor.filter(|_| !has_any) {
         eprintln!("upwell: no actor of this job with the class, name or ID {actor:?} has printed anything");
     }

@@ -13,7 +13,7 @@ use std::{thread, time::Duration};
 use serde_json::json;
 use upwell_link::private;
 use upwell_protocol::watch::{Query, State, WorkItemReport};
-use upwell_protocol::{CallerId, NodeId, ObjectId, View};
+use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
 use upwell_watch::{Line, Site, unix_s, words};
 
@@ -85,14 +85,14 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     }
     for (depth, link) in explanation.chain.iter().enumerate() {
         let (indent, arrow) = ("  ".repeat(depth), if depth == 0 { "" } else { "↳ " });
-        say(format_args!("{indent}{arrow}{}", link.text));
+        say(format_args!("{indent}{arrow}{}", words::printable(&link.text)));
         if depth > 0 {
             say(format_args!("{indent}  {}", link.id));
         }
     }
-    explanation.congestion.iter().for_each(say);
+    explanation.congestion.iter().for_each(|text| say(words::printable(text)));
     if let Some(remark) = explanation.remark {
-        say(remark);
+        say(words::printable(&remark));
     }
     if explanation.story.is_empty() {
         return Ok(());
@@ -100,7 +100,7 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     say("\nIts story, as far as living nodes remember:");
     for moment in &explanation.story {
         let when = moment.ago_s.map(|ago_s| format!("{} ago", words::duration((ago_s * 1e6) as u64)));
-        say(format_args!("{:>14}  {}.", when.unwrap_or("at first".into()), moment.text));
+        say(format_args!("{:>14}  {}.", when.unwrap_or("at first".into()), words::printable(&moment.text)));
     }
     Ok(())
 }
@@ -221,7 +221,7 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
     while quiet_rounds < QUIET_ROUNDS {
         let view = line.view()?;
         let peers: Vec<_> = view.living_nodes().map(|info| info.peer).collect();
-        waiting = waiting_shard(&view);
+        waiting = upwell_watch::jobs::waiting_shards(&view).next();
         let sightings =
             line.ask(&peers, |_| Query { driver: Some(driver), tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
         // Only after looking, so that the first round can tell whether there was anything.
@@ -254,10 +254,4 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
         has_found |= outcome?;
     }
     waiting.map_or(Ok(has_found), |shard| Err(Error::StopMissedShard(shard)))
-}
-
-/// The home of one that hears of no stop, and may come back with work.
-fn waiting_shard(view: &View) -> Option<NodeId> {
-    let mut shards = view.shards.iter().filter(|(_, it)| !it.lost && !it.last_in_sync.is_empty());
-    shards.find(|(_, it)| it.primary.is_none()).map(|(shard, _)| shard.home())
 }

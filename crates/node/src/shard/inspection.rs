@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use upwell_protocol::watch::{Account, ActorStats, Backlog, Origin, Outcome, Query, State, WorkItemReport};
+use upwell_protocol::watch::{Account, ActorStats, Backlog, MAX_LISTED, Origin, Outcome, Query, State, WorkItemReport};
 use upwell_protocol::{Body, CallerId, Map, ObjectId, Spec, TaskId, Time};
 use upwell_store::tables::{Progress, Step, WorkItem};
 
@@ -13,9 +13,7 @@ use super::placement::suspension::Suspension;
 use super::sessions::Reads;
 use crate::blobs::Blobs;
 
-/// The node's loop waits for an answer to be made, so it lists no more work items than this...
-const MAX_LISTED: usize = 2_000;
-/// ...and looks no further down an actor's log for a call.
+/// The node's loop waits for an answer to be made, so it looks no further down an actor's log for a call.
 const MAX_SEARCHED_STEPS: usize = 50_000;
 /// What an actor's log keeps is worked out from so many of its steps, and so many holds of each.
 const MAX_SAMPLED: usize = 32;

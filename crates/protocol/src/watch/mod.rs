@@ -11,6 +11,9 @@ use crate::{
     ActorId, CallerId, Demand, Duration, Incarnation, NodeId, ObjectId, Resources, SessionId, ShardId, Status, TaskId,
 };
 
+/// A node's loop waits for an answer to be made, so each of its shards lists no more tasks, or actors, than this.
+pub const MAX_LISTED: usize = 2_000;
+
 /// The default asks for the counters alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Query {

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 import os
 import re
 import subprocess
@@ -19,6 +18,13 @@ def machines() -> int:
     if os.environ["SLURM_STEP_NUM_TASKS"] != os.environ["SLURM_STEP_NUM_NODES"]:
         raise LaunchError("one node uses all of a machine's cores; give srun --ntasks-per-node 1 and --cpus-per-task")
     return int(os.environ["SLURM_STEP_NUM_NODES"])
+
+
+def own_job() -> str:
+    """The last member of an array has the array's own number, which to Slurm's commands means every member."""
+    if (array := os.environ.get("SLURM_ARRAY_JOB_ID")) and (member := os.environ.get("SLURM_ARRAY_TASK_ID")):
+        return f"{array}_{member}"
+    return os.environ["SLURM_JOB_ID"]
 
 
 def export_cores() -> None:
@@ -44,7 +50,7 @@ def export_memory(part: int | None) -> None:
     if any(f"SLURM_MEM_PER_{each}{suffix}" in os.environ for each in ("NODE", "CPU", "GPU")):
         return
     try:
-        shown = subprocess.check_output(["scontrol", "show", "job", os.environ["SLURM_JOB_ID"]], text=True)
+        shown = subprocess.check_output(["scontrol", "show", "job", own_job()], text=True)
     except (OSError, subprocess.CalledProcessError):
         return  # A cgroup may still say.
     parts = re.split(r"(?m)^(?=JobId=)", shown)
@@ -58,24 +64,11 @@ def export_memory(part: int | None) -> None:
 
 def has_ended(job: int) -> bool:
     """Only if Slurm says so."""
-    asked = _ask("squeue", "--all", "--noheader", f"--jobs={job}")
+    asked = ask("squeue", "--all", "--noheader", f"--jobs={job}")
     return not asked.stdout.strip() if asked.returncode == 0 else "Invalid job id" in asked.stderr
 
 
-def time_left_s() -> float:
-    """It is infinite also if Slurm does not say."""
-    asked = _ask("squeue", "--all", "--noheader", "--format=%L", f"--jobs={os.environ['SLURM_JOB_ID']}")
-    if not (left := re.match(r"(?:(\d+)-)?(?:(\d+):)?(\d+):(\d+)", asked.stdout)):
-        return math.inf
-    return sum(int(part or 0) * unit_s for part, unit_s in zip(left.groups(), (86400, 3600, 60, 1), strict=True))
-
-
-def requeue() -> bool:
-    """Returns whether Slurm has agreed, which it does only for a batch job that allows it."""
-    return _ask("scontrol", "requeue", os.environ["SLURM_JOB_ID"]).returncode == 0
-
-
-def _ask(*command: str) -> subprocess.CompletedProcess[str]:
+def ask(*command: str) -> subprocess.CompletedProcess[str]:
     # The user's own defaults, such as a partition, could hide a job.
     variables = {name: value for name, value in os.environ.items() if not name.startswith("SQUEUE_")}
     try:

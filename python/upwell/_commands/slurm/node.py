@@ -22,7 +22,7 @@ class Node:
         """`first` has the flags for its first start alone."""
         self._lasting = [f"--dir={folder}", f"--machine={machine}", f"--die-with={os.getpid()}", *lasting]
         self._join = [flag for flag in first if flag.startswith("--join=")]
-        self._is_draining = False
+        self._is_leaving = False
         self._listen: list[str] = []
         self._start(*first)
 
@@ -65,18 +65,23 @@ class Node:
         if self._process.poll() is None:
             return True
         cannot_start = not self._listen and self._process.returncode != -signal.SIGKILL
-        if self._process.returncode == 0 or self._is_draining or cannot_start:
+        if self._process.returncode == 0 or self._is_leaving or cannot_start:
             return False
         self._join = [f"--join={address}"] if address else self._join
         self._start(*self._join, *self._listen)
         return True
 
     def drain(self) -> None:
-        self._is_draining = True
+        self._is_leaving = True
         self._process.send_signal(signals.DRAIN)
 
-    def kill(self) -> None:
+    def cut_off(self) -> None:
+        """For a signal's handler, which must not wait."""
+        self._is_leaving = True
         self._process.kill()
+
+    def kill(self) -> None:
+        self.cut_off()
         self._process.wait()
 
 

@@ -52,6 +52,8 @@ class Surroundings:
         tasks_own = [entry for entry in tasks_own if entry not in path]
         # A caller that has the same files has put them in their place already.
         leading = [] if self.folders and all(str(it) in path for it in self.folders) else self._leading
+        if leading and ray_libraries.FOLDER in path:  # A folder of PYTHONPATH may have the real Ray.
+            leading = [*map(str, self.folders), ray_libraries.FOLDER, *leading]
         merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
         if merged != sys.path:
             if not is_new and outline.would_import_otherwise(merged):

@@ -7,20 +7,21 @@ import contextlib
 import enum
 import json
 import os
-import re
-import shlex
 import subprocess
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 from upwell import _launch
-from upwell._as_ray import absent, listings
-from upwell._core import environments
+from upwell._as_ray import absent, entrypoints, listings
+from upwell._core import environments, literal_values
+from upwell._core.process import process
+from upwell._core.recording import replayed, site_of, unrecorded
+from upwell._native import Recorder
 
 __getattr__ = absent.names_of(__name__)
 
-_SHELL_WORD = re.compile(r"[();<>|&]+")
+T = TypeVar("T")
 
 
 class JobStatus(str, enum.Enum):
@@ -57,10 +58,14 @@ JobInfo = JobDetails
 
 
 class JobSubmissionClient(absent.Partial):
+    """In a task, an actor or a job, its calls are logged as any request of the outside world is."""
+
+    _given: str | None = None
+
     def __init__(self, address: str | None = None, create_cluster_if_needed: bool = False, **_of_http: Any) -> None:
-        self._address = listings.address_of(address)
+        self._given, self._address = listings.named(address), listings.address_of(address)
         if self._address.startswith("unix:"):
-            self._address = os.environ.get("UPWELL_ADDRESS", "")
+            self._given = self._address = listings.named(os.environ.get("UPWELL_ADDRESS")) or ""
         if not self._address:
             raise ConnectionError("A script's private node takes no jobs. `upwell up` starts a cluster that does")
         self._rows()
@@ -81,19 +86,27 @@ class JobSubmissionClient(absent.Partial):
         **others: Any,
     ) -> str:
         environments.check("runtime_env", runtime_env or {})
-        variables, words = _parse(entrypoint)
-        flags = [f"--env={name}={value}" for name, value in variables.items()]
-        flags.append(f"--runtime-env-json={json.dumps(environments.with_full_paths(runtime_env or {}))}")
+        variables, words = entrypoints.parse(entrypoint)
         # A script holds no GPU, and so would not be shown the one that it had asked for.
         others["entrypoint_num_gpus"] = entrypoint_num_gpus
         if refused := [key for key, it in others.items() if it]:
             raise NotImplementedError(absent.lacking(f"{' and '.join(refused)} in submit_job"))
-        name = submission_id or job_id or f"raysubmit_{os.urandom(8).hex()}"
-        self._run("submit", f"--name={name}", *flags, *words)
+        name = submission_id or job_id or replayed(site_of("a job's name"), _new_name)
+        plain = environments.with_full_paths(runtime_env or {})
+        plain["env_vars"] = plain.get("env_vars", {}) | literal_values.escaped(variables)
+
+        def submit() -> None:
+            # Not as an argument, which every user could read.
+            self._run("submit", f"--name={name}", "--runtime-env-json=-", *words, sent=json.dumps(plain).encode())
+
+        _change(site_of("submit_job", name, entrypoint), submit, lambda: self._job_named(name))
         return name
 
     def list_jobs(self) -> list[JobDetails]:
-        return [_details(row) for row in self._rows()]
+        found = listings.fetch("jobs", self._target(), waits=True)
+        if found.silent:
+            raise RuntimeError(f"Not all jobs can be listed, since the shard of node {found.silent[0]} does not answer")
+        return [_details(row) for row in found.rows if row.get("owner")]
 
     def get_job_info(self, job_id: str) -> JobDetails:
         for last in False, True:
@@ -101,14 +114,15 @@ class JobSubmissionClient(absent.Partial):
                 return _details(row)
             if not last:  # It waits for the job's shard, if that is changing hands.
                 with contextlib.suppress(RuntimeError):
-                    self._run("explain", "--", job_id)
+                    _observe(site_of("explain a job", job_id), lambda: self._run("explain", "--", job_id)[:0])
         raise RuntimeError(f"Job {job_id} does not exist, or the shard that lists it is down")
 
     def get_job_status(self, job_id: str) -> JobStatus:
         return self.get_job_info(job_id).status
 
     def get_job_logs(self, job_id: str) -> str:
-        return self._run("logs", "--", self.get_job_info(job_id).job_id, stderr=subprocess.STDOUT)
+        job = self.get_job_info(job_id).job_id
+        return _observe(site_of("get_job_logs", job), lambda: self._run("logs", job, stderr=subprocess.STDOUT))
 
     async def tail_job_logs(self, job_id: str) -> AsyncIterator[str]:
         command = self._command("logs", "--follow", self.get_job_info(job_id).job_id)
@@ -130,47 +144,81 @@ class JobSubmissionClient(absent.Partial):
         if (job := self.get_job_info(job_id)).status.is_terminal():
             return False
         try:
-            self._run("stop", job.job_id)
+            _change(site_of("stop_job", job.job_id), lambda: self._run("stop", job.job_id), lambda: None)
         except RuntimeError:
             if not self.get_job_status(job_id).is_terminal():
                 raise
         return True
 
     def delete_job(self, job_id: str) -> bool:
-        self._run("delete", self.get_job_info(job_id).job_id)
+        job = self.get_job_info(job_id)
+        _change(
+            site_of("delete_job", job.job_id),
+            lambda: self._run("delete", job.job_id),
+            lambda: self._job_named(job.submission_id),
+        )
         return True
 
+    def _target(self) -> str | None:
+        """A worker's own cluster may be on other machines by now."""
+        return self._given if process.is_worker else self._address
+
     def _rows(self) -> list[dict[str, Any]]:
-        return [row for row in listings.rows("jobs", self._address) if row.get("owner")]
+        return [row for row in listings.fetch("jobs", self._target(), waits=False).rows if row.get("owner")]
+
+    def _job_named(self, name: str) -> str | None:
+        return next((job.job_id for job in self.list_jobs() if job.submission_id == name), None)
 
     def _command(self, verb: str, *words: str) -> list[str]:
-        return _launch.command("upwell", verb, f"--address={self._address}", *words)
+        return _launch.command("upwell", verb, f"--address={listings.present_address(self._target())}", *words)
 
-    def _run(self, verb: str, *words: str, stderr: int = subprocess.PIPE) -> str:
-        command = self._command(verb, *words)
-        done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=stderr)
+    def _run(self, verb: str, *words: str, sent: bytes = b"", stderr: int = subprocess.PIPE) -> str:
+        done = subprocess.run(self._command(verb, *words), input=sent, stdout=subprocess.PIPE, stderr=stderr)
         if done.returncode:
             raise RuntimeError((done.stderr or done.stdout).decode(errors="replace").strip())
         return done.stdout.decode(errors="replace")
 
 
-def _parse(entrypoint: str) -> tuple[dict[str, str], list[str]]:
-    """Into its variables, and what follows `python`. No shell is run, since only Python can be recovered."""
-    lexer = shlex.shlex(entrypoint.replace("\\\n", ""), posix=True, punctuation_chars=True)
-    lexer.whitespace_split, lexer.commenters = True, ""
-    words, variables = list(lexer), {}
-    while words and (setting := re.fullmatch(r"([A-Za-z_]\w*)=(.*)", words[0], re.DOTALL)):
-        variables[setting[1]], words = setting[2], words[1:]
-    is_python = words and re.fullmatch(r"python[\d.]*", os.path.basename(words[0]))
-    words = words[1 + (words[1:2] == ["-u"]) :]
-    is_script = words and (words[0] == "-m" or not words[0].startswith("-"))
-    expands = re.search(r"[$`]", re.sub(r"""'[^']*'|\\.|("(?:\\.|[^"\\])*")""", r"\1", entrypoint))
-    if not (is_python and is_script) or expands or any(map(_SHELL_WORD.fullmatch, words)):
-        raise ValueError(
-            f"Upwell runs no shell for a job, so {entrypoint!r} must be `[NAME=VALUE ...] python SCRIPT ...` or "
-            "`python -m MODULE ...`, with no $, pipe or redirection"
-        )
-    return variables, words
+@unrecorded()
+def _new_name() -> str:
+    return f"raysubmit_{os.urandom(8).hex()}"
+
+
+def _observe(site: int, act: Callable[[], T]) -> T:
+    if not Recorder.is_recording():
+        return act()
+    from upwell._worker.replay import outside  # No driver has a use for a worker's modules.
+
+    return outside.observe(site, act)
+
+
+def _change(site: int, act: Callable[[], object], look: Callable[[], str | None]) -> None:
+    """Does it once in all attempts. What `look` gives is changed by it, which tells whether a lost attempt has."""
+    if not Recorder.is_recording():
+        act()
+        return
+    from upwell._worker.replay import outside
+
+    def act_unless_done(*, is_in_doubt: bool) -> None:
+        while not (is_in_doubt and look() != request.intent):
+            process_before = outside.restores, os.getpid()
+            try:
+                act()
+                return
+            except RuntimeError:
+                if is_in_doubt and look() != request.intent:
+                    return
+                # A snapshot may have held the command half way, and its connection has not come back with it.
+                if process_before == (outside.restores, os.getpid()):
+                    raise
+                is_in_doubt = True
+
+    if (request := outside.Request(site)).is_logged:
+        request.outcome()
+        return
+    is_in_doubt = request.was_begun
+    is_in_doubt |= request.begin(None if is_in_doubt else unrecorded()(look)())
+    request.carry_out(lambda: act_unless_done(is_in_doubt=is_in_doubt))
 
 
 def _details(row: dict[str, Any]) -> JobDetails:

@@ -2,14 +2,19 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterable
 from typing import Any
 
 import upwell
-from upwell._as_ray import absent, listings
+from upwell._as_ray import absent, listings, other_cluster
+from upwell._core.recording import replayed, site_of
+from upwell._native import Recorder
 from upwell._remote.interface import Interface
 from upwell.actor import ActorHandle
 from upwell.exceptions import ActorDiedError, ActorUnavailableError, GetTimeoutError, ObjectLostError
+
+from .exception import RayStateApiException
 
 _ANSWER_S = 1.0
 """A call to a dead actor fails at once, so one that takes longer is waiting for a living one."""
@@ -24,6 +29,7 @@ _TASK_STATES = {
     "queued": "PENDING_NODE_ASSIGNMENT",
     "starting": "SUBMITTED_TO_WORKER",
 }
+_TO_GO_ON = "Pass raise_on_missing_output=False for the rest."
 _Filters = Iterable[tuple[str, str, Any]] | None
 
 
@@ -71,36 +77,56 @@ def _chosen(states: Iterable[_State], filters: _Filters, limit: int) -> list[Any
     filters = list(filters or ())
     if any(predicate not in ("=", "!=") for _, predicate, _ in filters):
         raise ValueError('A filter is (key, "=", value) or (key, "!=", value)')
-    return [state for state in states if all(passes(state, *it) for it in filters)][:limit]
+    chosen = [state for state in states if all(passes(state, *it) for it in filters)]
+    if len(chosen) > limit:
+        warnings.warn(f"Only {limit} of {len(chosen)} or more are listed. Raise `limit`, or filter.", stacklevel=3)
+    return chosen[:limit]
 
 
-def list_actors(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[ActorState]:
-    states = (
-        ActorState(
-            actor_id=row["id"],
-            class_name=row["label"],
-            state=_ACTOR_STATES.get(row["state"], "ALIVE"),
-            name=row["name"] or "",
-            node_id=row["node"],
-            num_restarts=row["restarts"],
-        )
-        for row in listings.rows("actors", address)
+def _listed(things: str, address: str | None, filters: _Filters, limit: int, options: dict[str, Any]) -> list[Any]:
+    listings.address_of(address)  # Input logs have the nodes that this asks for.
+    found = listings.fetch(things, address, waits=options.get("raise_on_missing_output", True))
+    chosen = _chosen(map(_actor if things == "actors" else _task, found.rows), filters, limit)
+    gaps = [f"node {it} does not answer" for it in found.silent]
+    gaps += [f"node {it} has more {things} than it can list" for it in found.crowded]
+    if gaps and len(chosen) < limit:
+        if options.get("raise_on_missing_output", True):
+            raise RayStateApiException(f"Some {things} would be left out, since {gaps[0]}. {_TO_GO_ON}")
+        warnings.warn(f"Some {things} are left out, since {gaps[0]}.", stacklevel=3)
+    return chosen
+
+
+def _actor(row: dict[str, Any]) -> ActorState:
+    return ActorState(
+        actor_id=row["id"],
+        class_name=row["label"],
+        state=_ACTOR_STATES.get(row["state"], "ALIVE"),
+        name=row["name"] or "",
+        node_id=row["node"],
+        num_restarts=row["restarts"],
     )
-    return _chosen(states, filters, limit)
 
 
-def list_tasks(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[TaskState]:
-    states = (
-        TaskState(
-            task_id=row["id"],
-            name=row["label"],
-            func_or_class_name=row["label"],
-            state=_TASK_STATES.get(row["state"], "RUNNING"),
-            node_id=row["node"],
-        )
-        for row in listings.rows("tasks", address)
+def _task(row: dict[str, Any]) -> TaskState:
+    return TaskState(
+        task_id=row["id"],
+        name=row["label"],
+        func_or_class_name=row["label"],
+        state=_TASK_STATES.get(row["state"], "RUNNING"),
+        node_id=row["node"],
     )
-    return _chosen(states, filters, limit)
+
+
+def list_actors(
+    address: str | None = None, filters: _Filters = None, limit: int = 100, **options: Any
+) -> list[ActorState]:
+    return _listed("actors", address, filters, limit, options)
+
+
+def list_tasks(
+    address: str | None = None, filters: _Filters = None, limit: int = 100, **options: Any
+) -> list[TaskState]:
+    return _listed("tasks", address, filters, limit, options)
 
 
 def list_nodes(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[NodeState]:
@@ -114,7 +140,7 @@ def list_nodes(address: str | None = None, filters: _Filters = None, limit: int 
             resources_total=node["Resources"],
             labels=node["Labels"],
         )
-        for node in upwell.nodes()
+        for node in other_cluster.ask(address, "nodes")
     )
     return _chosen(states, filters, limit)
 
@@ -126,11 +152,20 @@ def get_node(id: str, address: str | None = None, timeout: float | None = None) 
 def list_placement_groups(
     address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any
 ) -> list[PlacementGroupState]:
-    groups, keys = upwell.util.placement_group_table().values(), ("placement_group_id", "name", "state")
+    groups, keys = other_cluster.ask(address, "groups").values(), ("placement_group_id", "name", "state")
     return _chosen((PlacementGroupState(**{key: group[key] for key in keys}) for group in groups), filters, limit)
 
 
 def get_actor(id: str, address: str | None = None, timeout: float | None = None) -> ActorState:
+    # Up to format 38 it only called the actor, and a replay of that must do the same.
+    if is_new := replayed(site_of("get_actor reads the listing"), lambda: not Recorder.is_replaying()):
+        found = listings.fetch("actors", address, waits=True, site=site_of("get_actor"))
+        if row := next((row for row in found.rows if row["id"] == id), None):
+            return _actor(row)
+        if not other_cluster.is_own(address):
+            if found.silent or found.crowded:
+                raise RayStateApiException(f"The actor {id} is not among those that the nodes have listed.")
+            return ActorState(actor_id=id, state="DEAD")
     actor: ActorHandle = ActorHandle(upwell.ObjectRef._from_any_hex(id), Interface.of(object).encoded, False)
     try:
         upwell.get(actor.__ray_ready__.remote(), timeout=_ANSWER_S)
@@ -139,5 +174,6 @@ def get_actor(id: str, address: str | None = None, timeout: float | None = None)
     except ActorUnavailableError:
         return ActorState(actor_id=id, state="RESTARTING")
     except GetTimeoutError:
-        pass
+        if is_new and not found.crowded:  # It is on its way between two nodes.
+            return ActorState(actor_id=id, state="RESTARTING")
     return ActorState(actor_id=id, state="ALIVE")
