@@ -1,4 +1,4 @@
-# Bug O7060: open.
+# Bug O7060: fixed.
 """As `resumed_job_dies_of_its_old_tmpdir`, but the script keeps a table in a `TemporaryDirectory`, and is replayed.
 The second job has the same machine and another `TMPDIR`. It takes one ordinary fault, the end of an allocation.
 Seen: `FileNotFoundError` for the table. The job has failed, and its data is removed. A `NamedTemporaryFile` that was

@@ -1,4 +1,4 @@
-# Bug O7059: open.
+# Bug O7059: fixed.
 """The site gives each Slurm job its own `TMPDIR`, such as /local/JOB_ID, and removes it afterwards. A run of `upwell
 slurm --resume` goes on in a second job. Its actor writes a `NamedTemporaryFile` in each step, as one that builds a
 model for MuJoCo may. It takes one ordinary fault, the end of an allocation. Seen: `FileNotFoundError` for a file in

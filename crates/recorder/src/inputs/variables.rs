@@ -75,13 +75,17 @@ fn keep_usable(name: &[u8], former: &[u8], present: Option<&[u8]>, is_finished: 
     if !(former.is_absolute() && present.is_absolute() && present.exists()) || former.exists() {
         return true;
     }
-    let is_scratch = name.split(|byte| *byte == b'_').any(|word| SCRATCH_WORDS.contains(&word));
-    let is_made =
-        is_scratch && present.is_dir() && fs::DirBuilder::new().recursive(true).mode(0o700).create(former).is_ok();
+    let is_made = is_scratch(name)
+        && present.is_dir()
+        && fs::DirBuilder::new().recursive(true).mode(0o700).create(former).is_ok();
     for staged in fs::read_dir(present).into_iter().filter(|_| is_made).flatten().flatten().take(MAX_STAGED) {
         _ = std::os::unix::fs::symlink(staged.path(), former.join(staged.file_name()));
     }
     is_made || is_finished
+}
+
+fn is_scratch(name: &[u8]) -> bool {
+    name.split(|byte| *byte == b'_').any(|word| SCRATCH_WORDS.contains(&word))
 }
 
 fn report_loss(recorder: Recorder, name: &str) {
@@ -136,6 +140,16 @@ impl Variables {
         is_input.then(|| note_read(name, present));
         present.is_some().then(upwell_interpose::note_secret);
         former(name).map_or(present, |value| value.map(CStr::to_bytes))
+    }
+
+    #[staticmethod]
+    fn is_scratch(name: &[u8]) -> bool {
+        is_scratch(name)
+    }
+
+    #[staticmethod]
+    fn keep_usable(name: &[u8], former: &[u8], present: &[u8]) -> bool {
+        exempt(|| keep_usable(name, former, Some(present), false))
     }
 
     #[staticmethod]

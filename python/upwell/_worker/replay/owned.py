@@ -234,15 +234,19 @@ def is_adopted(path: str) -> bool:
 
 def note_birth(path: str, token: int, *, is_logged: bool) -> None:
     """Once the work item has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
-    if (folder := os.path.dirname(disks.place_of(path))) not in disks.temporary_folders():
-        return
+    folder = os.path.dirname(disks.place_of(path))
     if not is_logged:
-        with unrecorded():
-            born_ns = disks.birth_of(path) or time.time_ns()
-        record(site_of("birth", token), born_ns)
+        if folder in disks.temporary_folders():
+            with unrecorded():
+                born_ns = disks.birth_of(path) or time.time_ns()
+            record(site_of("birth", token), born_ns)
         return
-    past, is_gone = recall(site_of("birth", token)), not disks.exists(path) and not disks.is_remade(path)
-    if past and is_gone and not disks.is_debugging() and disks.is_emptied(folder, past[0]):
+    # The log says whether the folder was a temporary one, since this process may have been given another.
+    if not (past := recall(site_of("birth", token))) or disks.exists(path) or disks.is_remade(path):
+        return
+    if not disks.is_debugging() and disks.is_emptied(folder, past[0]):
+        with unrecorded():
+            os.makedirs(folder, 0o700, exist_ok=True)
         note_rebuilt(path)
 
 

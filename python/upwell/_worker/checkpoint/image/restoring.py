@@ -16,7 +16,7 @@ from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import Package, process
 from upwell._native import Gate, Recorder, TaskContext, adopt
 from upwell._worker.checkpoint import own_files
-from upwell._worker.checkpoint.image import first_release, headers, memory, sealing
+from upwell._worker.checkpoint.image import first_release, headers, memory, scratch_folders, sealing
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.effects import nondeterminism
@@ -104,6 +104,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             bases, deltas, origin = _fetch(session, header)
             images, deltas = [*changes, *bases], [*deltas, *(state[0] for state in later if state)]
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
+            variables |= scratch_folders.of_this_node()
             handover, descriptors = capturer.hand_over()
             put_back = [each for path in header.outputs for each in disks.absent(path)]
             turns = [_Turns(each.pieces, each.skipped) for each in past]
@@ -183,6 +184,7 @@ def note_behind_handover(encoded: bytes) -> _Note:
 def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
     headers.note_streams()
     os.environ.update(note.variables)
+    scratch_folders.settle_in()
     disks.note_restore(note.put_back)
     own_files.go_on(note.files)
     lost_folders.guard_native_code()
