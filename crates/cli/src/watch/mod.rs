@@ -92,7 +92,7 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     }
     explanation.congestion.iter().for_each(|text| say(words::printable(text)));
     if let Some(remark) = explanation.remark {
-        say(words::printable(&remark));
+        say(words::printable(remark));
     }
     if explanation.story.is_empty() {
         return Ok(());
