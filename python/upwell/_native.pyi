@@ -2082,6 +2082,9 @@ class Written:
     cpu_s: float
     """Of its writer."""
 
+def links_of(delta: Any) -> list[bytes] | None:
+    """The digest of the image or the delta that it follows, and its own."""
+
 def have_same_needs(one: bytes, other: bytes) -> bool:
     """Whether the same machines would do for both requirements."""
 

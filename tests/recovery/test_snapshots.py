@@ -314,6 +314,36 @@ def test_a_snapshot_that_falls_due_while_the_last_is_written_leaves_the_chain_wh
     assert (beginnings(tmp_path), deltas) == (1, 2)
 
 
+def test_a_delta_that_does_not_follow_its_chain_is_not_kept(testbed, tmp_path):
+    class World:
+        def play(self, mark, end):
+            sign(tmp_path)
+            os.environ.update(NOT_YET["env_vars"])
+            state = sys.modules["upwell._core.process"]
+            own = state.process.actor._stage.snapshots
+            for number in range(4):
+                with upwell.unrecorded():
+                    if number == 3 and not mark.exists():
+                        del own._writing._deltas.kept[1:]
+                own._interrupt(state.thread.run)
+                with upwell.unrecorded():
+                    own._await_writer()
+            with upwell.unrecorded():
+                mark.touch()
+            while not end.exists():
+                time.sleep(0.02)
+            return "done"
+
+    node, mark, end = testbed.cluster.other_node()["id"], tmp_path / "mark", tmp_path / "end"
+    world = upwell.remote(num_cpus=0, checkpoint="snapshot", runtime_env=NOT_YET, **on_node(node, soft=True))(World)
+    actor = world.remote()
+    playing = actor.play.remote(mark, end)
+    until(mark.exists)
+    testbed.kill_node(node)
+    end.touch()
+    assert (upwell.get(playing, timeout=20), beginnings(tmp_path)) == ("done", 1)
+
+
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
     @upwell.remote(num_cpus=0, max_concurrency=2)
     class Racer:

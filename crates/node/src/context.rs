@@ -30,6 +30,7 @@ pub(crate) struct Commons {
     pub replays_go_first: bool,
     pub workers_run_ahead: bool,
     pub memory_pressure: MemoryPressure,
+    pub room_for_recoveries: u32,
     pub hook: Option<Hook>,
 }
 
@@ -54,6 +55,7 @@ impl Commons {
             replays_go_first,
             workers_run_ahead,
             memory_pressure,
+            room_for_recoveries,
             freshness,
         } = self;
         Some(Context {
@@ -69,6 +71,7 @@ impl Commons {
             replays_go_first: *replays_go_first,
             workers_run_ahead: *workers_run_ahead && view.as_ref()?.cluster_config.durability != Durability::None,
             memory_pressure: *memory_pressure,
+            room_for_recoveries: *room_for_recoveries,
         })
     }
 
@@ -89,6 +92,7 @@ pub(crate) struct Context<'a> {
     pub replays_go_first: bool,
     pub workers_run_ahead: bool,
     memory_pressure: MemoryPressure,
+    pub room_for_recoveries: u32,
     pub hook: &'a Option<Hook>,
 }
 

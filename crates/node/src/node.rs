@@ -75,6 +75,7 @@ impl Node {
             usage_reporter: UsageReporter::default(),
             commons: Commons {
                 memory_pressure: Default::default(),
+                room_for_recoveries: u32::MAX,
                 view: None,
                 freshness: Default::default(),
                 copies: copies.successor_of(watermarks.incarnations()),
@@ -123,6 +124,7 @@ impl Node {
                 disks.handle_measured(now, outbox.me, space, copies);
             }
             Input::MemoryPressure(pressure) => self.commons.memory_pressure = pressure,
+            Input::RoomForRecoveries(places) => self.commons.room_for_recoveries = places,
             Input::Steal { percent } => {
                 self.with_shard(now, self.commons.outbox.me.node.shard(), |shard, _| shard.handle_steal(percent))
             }

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use upwell_protocol::{Class, Duration, Load, NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
+use upwell_protocol::{Class, Duration, Load, NodeId, Outlook, Overdue, PlacementMessage, Strain, Time, View, Want};
 use upwell_scheduler::Global;
 
 use crate::shard::Ticket;
@@ -44,20 +44,16 @@ pub(crate) fn answer(
             global.handle_report(now, from, load, Outlook::default());
             None
         }
-        PlacementMessage::BusyReport(load, outlook) => {
-            global.handle_report(now, from, load, outlook);
-            None
-        }
+        PlacementMessage::BusyReport(load, outlook) => handle_report(global, now, from, None, load, outlook),
         PlacementMessage::Changes { since, load, outlook } => {
-            (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
+            handle_report(global, now, from, Some(since), load, outlook)
         }
-        PlacementMessage::StrainedReport { since: None, load, outlook, strain } => {
-            global.handle_report(now, from, Load { strain, ..*load }, outlook);
-            None
+        PlacementMessage::StrainedReport { since, load, outlook, strain } => {
+            handle_report(global, now, from, since, Load { strain, ..*load }, outlook)
         }
-        PlacementMessage::StrainedReport { since: Some(since), load, outlook, strain } => {
-            let changes = Load { strain, ..*load };
-            (!global.handle_changes(now, from, since, &changes, outlook)).then_some(PlacementMessage::ReportAll)
+        PlacementMessage::CrampedReport { since, load, outlook, strain } => {
+            let load = Load { strain: Strain { is_cramped: true, ..strain }, ..*load };
+            handle_report(global, now, from, since, load, outlook)
         }
         PlacementMessage::Rebalance { want, actors } => {
             let suits = want.shape.constraints.filter(view, &want.shape.resources);
@@ -105,4 +101,20 @@ pub(crate) fn answer(
         | PlacementMessage::Vacancies { .. }
         | PlacementMessage::Surveyed { .. } => None,
     }
+}
+
+/// With `since`, the load has only what has changed.
+fn handle_report(
+    global: &mut Global,
+    now: Time,
+    from: NodeId,
+    since: Option<u32>,
+    load: Load,
+    outlook: Outlook,
+) -> Option<PlacementMessage> {
+    let Some(since) = since else {
+        global.handle_report(now, from, load, outlook);
+        return None;
+    };
+    (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
 }

@@ -258,6 +258,13 @@ pub enum PlacementMessage {
     },
     /// From a node that this shard has sent tasks, and whose own keep it busy: send no more without asking.
     Full(ShardId),
+    /// As `StrainedReport`, from a node that [is cramped](Strain::is_cramped).
+    CrampedReport {
+        since: Option<u32>,
+        load: Box<Load>,
+        outlook: Outlook,
+        strain: Strain,
+    },
 }
 
 /// Why a node has less to offer than its free resources say.
@@ -273,6 +280,9 @@ pub struct Strain {
     pub owed_cpu: i64,
     /// How much of that new actors may not have.
     pub withheld_cpu: i64,
+    /// Its machine has no memory for a displaced actor. It takes a [`PlacementMessage::CrampedReport`] to say so.
+    #[serde(skip)]
+    pub is_cramped: bool,
 }
 
 /// All that a global scheduler knows about a node.

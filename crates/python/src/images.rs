@@ -223,6 +223,12 @@ impl Written {
 }
 
 #[pyfunction]
+pub fn links_of<'py>(py: Python<'py>, delta: Bound<'py, PyAny>) -> PyResult<Option<[Bound<'py, PyBytes>; 2]>> {
+    let links = upwell_snapshot::links_of(Buffers::of(&[delta])?.slices()[0]);
+    Ok(links.map(|(earlier, own)| [earlier, own].map(|it| PyBytes::new(py, &it))))
+}
+
+#[pyfunction]
 pub fn have_same_needs(one: &[u8], other: &[u8]) -> bool {
     let both = || Requirements::decode(one).ok().zip(Requirements::decode(other).ok());
     one == other || both().is_some_and(|(one, other)| one.are_like(&other))

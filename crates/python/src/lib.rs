@@ -76,8 +76,8 @@ mod _native {
         heap::find_objects,
         images::{
             ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written, birth_ns, cache_libraries, capture_image,
-            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, replace_signal_handler,
-            restore_image, try_image,
+            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, links_of,
+            replace_signal_handler, restore_image, try_image,
         },
         jobs::JobNotes,
         leftovers::Leftovers,

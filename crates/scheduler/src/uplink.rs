@@ -150,6 +150,7 @@ impl Reporter {
         }
         let (strain, load) = (load.strain, shown(changes.unwrap_or_else(|| load.clone())));
         match since {
+            _ if strain.is_cramped => PlacementMessage::CrampedReport { since, load: load.into(), outlook, strain },
             _ if strain != Strain::default() => {
                 PlacementMessage::StrainedReport { since, load: load.into(), outlook, strain }
             }

@@ -38,6 +38,7 @@ mod tree;
 pub use capture::{Captured, Options, Resumed, Writer, Written, capture};
 pub use descriptors::{WatchedWrite, note_watched};
 pub use error::{Declined, Refused};
+pub use image::delta::links_of;
 pub use image::{Chain, ImageId, Index, LibraryCache, Requirements};
 pub use output_snapshot::arena::Allocator;
 pub use output_snapshot::watch::Tracking;

@@ -25,6 +25,11 @@ const MIN_BUDGET_BYTES: u64 = 48 << 20;
 const KEPT_FREE_RATIO: u64 = 6;
 /// A swap file of up to this size is no reason to slow anybody.
 const TRIFLING_SWAP_BYTES: u64 = 512 << 20;
+/// Recovered actors leave one part in this many free, or else this much. Each is taken to need so much.
+const RECOVERY_RESERVE_RATIO: u64 = 8;
+const MOST_RECOVERY_RESERVE_BYTES: u64 = 2 << 30;
+const RECOVERY_BYTES: u64 = 128 << 20;
+const ROOM_GAP: Duration = Duration::from_millis(250);
 /// Programs are taken to fill a machine's memory no faster than this.
 const FASTEST_BYTES_PER_US: u128 = 32_000;
 
@@ -35,6 +40,7 @@ pub struct Gauge {
     all_bytes: u64,
     pressure: MemoryPressure,
     next_at: Time,
+    room_at: Time,
 }
 
 impl Gauge {
@@ -49,8 +55,8 @@ impl Gauge {
             }),
             None => _ = memory::disk_file().and_then(swap_to),
         }
-        let (pressure, next_at) = Default::default();
-        Ok(Gauge { statm: Statm::open()?, has_log: folder.is_some(), all_bytes, pressure, next_at })
+        let (pressure, next_at, room_at) = Default::default();
+        Ok(Gauge { statm: Statm::open()?, has_log: folder.is_some(), all_bytes, pressure, next_at, room_at })
     }
 
     /// The pressure, if that has changed.
@@ -61,6 +67,14 @@ impl Gauge {
         self.next_at = now + MEASURING_GAP;
         let pressure = self.measure(blobs)?;
         (std::mem::replace(&mut self.pressure, pressure) != pressure).then_some(pressure)
+    }
+
+    /// Now and then, how many actors could be recovered here.
+    pub fn poll_room(&mut self, now: Time) -> Option<u32> {
+        (self.room_at <= now).then(|| self.room_at = now + ROOM_GAP)?;
+        let usage = memory::usage()?;
+        let reserve_bytes = (usage.all_bytes / RECOVERY_RESERVE_RATIO).min(MOST_RECOVERY_RESERVE_BYTES);
+        usage.free_bytes().saturating_sub(reserve_bytes).div_ceil(RECOVERY_BYTES).try_into().ok()
     }
 
     fn measure(&self, blobs: &Blobs) -> Option<MemoryPressure> {

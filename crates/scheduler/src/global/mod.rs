@@ -309,6 +309,7 @@ impl Global {
                 && !((account.reported.is_overflowing || account.reported.strain.is_cold) && may_wait_at_home)
                 && !(account.reported.strain.is_crowded && may_wait_at_home && overdue.is_none())
                 && !account.holds_back(want, overdue)
+                && !(account.reported.strain.is_cramped && want.shape.class == Class::DisplacedActor)
                 && !(want.shape.class == Class::Actor && self.displaced_actors.claim(now, &account.reported, needs))
                 && (*node != asker || want.shape.class != Class::Task)
             {

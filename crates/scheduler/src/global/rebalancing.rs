@@ -21,7 +21,8 @@ impl Global {
         let density = |actors: u32, cpu: i64| i64::from(actors) * UNIT * UNIT / cpu.max(UNIT);
         let mut candidates = Vec::from_iter(self.nodes.iter_mut().filter_map(|(node, account)| {
             let strain = account.reported.strain;
-            let is_fit = !strain.is_cold && !strain.is_starved && now - account.reported_at < REPORT_LIFETIME;
+            let is_fit = !(strain.is_cold || strain.is_starved || strain.is_cramped)
+                && now - account.reported_at < REPORT_LIFETIME;
             let cpu = total(*node).map(|total| total.cpu).filter(|cpu| is_fit && *cpu > 0)?;
             account.count_promised_actors(now);
             Some((*node, cpu, account, 0))

@@ -9,6 +9,7 @@ mod level;
 mod order;
 mod pace;
 mod queue;
+mod recoveries;
 mod rounding;
 mod saving;
 mod shares;
@@ -33,6 +34,7 @@ use self::order::Choice;
 use self::pace::Pace;
 pub use self::queue::Arrival;
 use self::queue::Queue;
+use self::recoveries::Recoveries;
 pub use self::saving::max_wait_after;
 use self::saving::{Claim, Claimant};
 use self::shares::{Grant, Shares};
@@ -47,6 +49,8 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 /// A crowded node has many slots for brief tasks, and no processor time to spare for moving them. So they leave only
 /// once they have waited this long.
 const CROWDED_WAIT: Duration = Duration::from_millis(500);
+/// A displaced actor that is only waiting for its turn to fill memory would have to wait on another node too.
+const PACED_WAIT: Duration = Duration::from_secs(5);
 /// Less steal than this is not worth moving an actor for. More than that is not believed.
 const NOTABLE_STEAL_PERCENT: u32 = 25;
 const MOST_STEAL_PERCENT: u32 = 90;
@@ -109,6 +113,7 @@ pub struct Local {
     retry_at: Option<Time>,
     blocked: Blocked,
     pace: Pace,
+    recoveries: Recoveries,
     crowd: Crowd,
     fullness: Fullness,
     actors: u32,
@@ -149,6 +154,7 @@ impl Local {
             retry_at: None,
             blocked,
             pace,
+            recoveries: Recoveries::default(),
             crowd: Crowd::new(cores),
             fullness: Fullness::new(cores),
             actors: 0,
@@ -205,6 +211,17 @@ impl Local {
     /// A full node that is this small has no core for its own loop. A larger one would delay many to disturb few.
     pub fn wants_batches(&self) -> bool {
         self.is_full() && self.crowd.cores <= MOST_CORES_FOR_BATCHES
+    }
+
+    /// Tells for how many displaced actors the machine has memory to spare.
+    pub fn set_room_for_recoveries(&mut self, places: u32) {
+        self.recoveries.set_places(places);
+    }
+
+    /// Whether the machine's memory keeps displaced actors waiting, here or elsewhere.
+    pub fn turns_recoveries_away(&self) -> bool {
+        let has_any = || self.queues.keys().any(|(shape, ..)| shape.class == Class::DisplacedActor);
+        self.recoveries.is_cramped() && (self.is_machine_missing || has_any())
     }
 
     /// Tells how much of the cores' time goes to other virtual machines.
@@ -353,6 +370,7 @@ impl Local {
         let (mut taken, _, program) = key;
         taken.resources = asked.unwrap_or(taken.resources);
         if taken.class == Class::DisplacedActor {
+            self.recoveries.note_started(now);
             taken.resources.cpu = self.borrow_cpu(work_item, taken.resources.cpu);
         }
         self.load.free.subtract(&taken.resources);
@@ -470,6 +488,7 @@ impl Local {
         earliest([
             self.blocked.deadline(),
             self.pace.deadline(),
+            self.recoveries.deadline(),
             self.retry_at,
             self.saving_ends_at(),
             self.fullness.deadline(),
@@ -524,6 +543,7 @@ impl Local {
                 Mobility::OversubscribedTask => since + LEAST_MOVE_TIME,
                 _ if !self.load.capacity.covers(&shape.resources) => return Some((key, queue, since)),
                 Mobility::Settled => return None,
+                _ if shape.class == Class::DisplacedActor && self.recoveries.is_pacing() => since + PACED_WAIT,
                 Mobility::Reluctant => since + RELUCTANCE,
                 _ if self.joins_crowd(key, queue) => since + CROWDED_WAIT,
                 Mobility::ForwardedTask => queue.visit_ends_at(self.costs, self.task_cores()),

@@ -155,11 +155,14 @@ impl Local {
     pub(super) fn choose(&mut self, now: Time, least_depth: u32) -> Option<Choice> {
         self.pace.poll(now);
         self.blocked.poll(now);
+        self.recoveries.poll(now, self.is_machine_missing);
+        self.load.strain.is_cramped = self.recoveries.is_cramped();
         self.retry_at.take_if(|at| *at <= now);
         let are_enough_starting = self.unstaffed >= MAX_UNSTAFFED || self.pace.is_full();
         let may_start = |(key, queue): &(&Key, &Queue)| {
             self.has_room_for(key, queue)
                 && !(are_enough_starting && is_coreless(&key.0))
+                && (key.0.class != Class::DisplacedActor || self.recoveries.may_start())
                 && queue.depth_at(End::Deepest) >= least_depth
         };
         let mut startable = self.queues.iter().filter(may_start).peekable();

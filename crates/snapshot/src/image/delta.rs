@@ -118,6 +118,11 @@ pub fn seal(link: Digest, out: &mut Vec<u8>, pack: impl FnOnce(&mut Vec<u8>)) ->
     own
 }
 
+/// The digest of the image or the delta that it follows, and its own.
+pub fn links_of(delta: &[u8]) -> Option<(Digest, Digest)> {
+    Some((*delta.first_chunk()?, *delta.strip_suffix(MAGIC)?.last_chunk()?))
+}
+
 /// Gives the body of the delta that must follow `link`, and moves that on.
 pub fn unseal(delta: &[u8], link: &mut Digest) -> Result<Vec<u8>, Refused> {
     let damaged = |why: &str| Refused::Damaged(format!("a delta {why}"));

@@ -19,6 +19,8 @@ pub(crate) struct Starvation {
     looks: VecDeque<(Time, TaskId)>,
     warned: BTreeSet<(CallerId, Resources)>,
     told_why: BTreeSet<(CallerId, String)>,
+    /// When to say that the machine's memory keeps recoveries waiting, if it still does.
+    cramped: Option<Option<Time>>,
 }
 
 impl Starvation {
@@ -27,6 +29,7 @@ impl Starvation {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) {
+        self.tell_if_cramped(cx, shard_log, executor);
         while let Some(&(_, id)) = self.looks.front().filter(|(at, _)| *at <= cx.now) {
             self.looks.pop_front();
             let is_staffed = executor.instances.contains_key(&id) || executor.worker_pool.has_started(id);
@@ -49,6 +52,21 @@ impl Starvation {
                 );
                 let (driver, cause) = (spec.driver, format!("room for {needs}"));
                 waiting::warn(cx, shard_log, driver, cause, text);
+            }
+        }
+    }
+
+    fn tell_if_cramped(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) {
+        let is_cramped = executor.worker_pool.local.turns_recoveries_away();
+        self.cramped = is_cramped.then(|| self.cramped.unwrap_or(Some(cx.now + TIMEOUT)));
+        if self.cramped.as_mut().and_then(|at| at.take_if(|at| *at <= cx.now)).is_some() {
+            let text = format!(
+                "Node {} has almost no memory left. Actors that are being recovered wait for a node that has, so bring \
+                 back a lost machine, add one, or end some work.",
+                cx.me()
+            );
+            for driver in BTreeSet::from_iter(shard_log.tables().open_work_items().map(|it| it.spec().driver)) {
+                waiting::warn(cx, shard_log, driver, "memory for recoveries", text.clone());
             }
         }
     }

@@ -85,6 +85,15 @@ class Deltas:
         return is_large or len(self.kept) >= max(base.memory_bytes // _BYTES_PER_LINK, _LEAST_LINKS)
 
 
+def end_of(tip: bytes, deltas: list[Any]) -> bytes | None:
+    """The digest of the last, if each follows the one before it, and the first follows what has this digest."""
+    for links in map(_native.links_of, deltas):
+        if not links or links[0] != tip:
+            return None
+        tip = links[1]
+    return tip
+
+
 def _in_file(output_snapshotter: OutputSnapshotter) -> int:
     """A copy in the heap would be part of the next delta."""
     with contextlib.ExitStack() as stack, memoryview(output_snapshotter) as delta:

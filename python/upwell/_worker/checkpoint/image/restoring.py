@@ -17,6 +17,7 @@ from upwell._core.process import Package, process
 from upwell._native import Gate, Recorder, TaskContext, adopt
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import first_release, headers, memory, scratch_folders, sealing
+from upwell._worker.checkpoint.image.deltas import end_of
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.effects import nondeterminism
@@ -103,6 +104,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             _check_held_files(header, files, dict(moved))
             bases, deltas, origin = _fetch(session, header)
             images, deltas = [*changes, *bases], [*deltas, *(state[0] for state in later if state)]
+            _check_chain(images[0], deltas, files)
             variables = {name: os.environ[name] for name in _NODES_VARIABLES if name in os.environ}
             variables |= scratch_folders.of_this_node()
             handover, descriptors = capturer.hand_over()
@@ -155,6 +157,14 @@ def _make_room(fetched: list[Any], needed_bytes: int) -> None:
             memory.move_to_disk(fetched)
         # The node gives up its own copies once they have been returned.
         sleep_while(lambda: not memory.has_room_to_restore(needed_bytes), _RECHECK_S)
+
+
+def _check_chain(base: Any, deltas: list[Any], files: own_files.Outcome | None) -> None:
+    """No other node would do better, so the work item falls back on its history, or else fails."""
+    if deltas and not end_of(_native.image_index(base).id, deltas):
+        if files:
+            own_files.take_back(files)
+        raise _native.ImageRefused("the image is damaged: a delta is missing or out of order")
 
 
 def _check_held_files(header: Header, files: own_files.Outcome | None, moved: dict[str, str]) -> None:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell import _native
 from upwell._core import errors
 from upwell._worker.checkpoint.image import memory, references, sealing
-from upwell._worker.checkpoint.image.deltas import Deltas, Taken
+from upwell._worker.checkpoint.image.deltas import Deltas, Taken, end_of
 from upwell._worker.checkpoint.image.machines import Machines, Needs
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.references import Stored
@@ -112,6 +112,8 @@ class Writing:
         """It is an image of another class, which may yet prove too unlike this one."""
         self._awaits_sibling_since_s: float | None = None
         self._is_sent = False
+        self._tip = b"", b""
+        """The ID and the digest of the last delta."""
         self._tried = b""
         """The requirements of the last image that was tried, here or by a sibling."""
 
@@ -235,9 +237,22 @@ class Writing:
             assert self.base
             name, header = self._capturer.name_base(), header._replace(requirements=delta.requirements)
             with mmap.mmap(delta.file, delta.size_bytes, prot=mmap.PROT_READ) as changes:
+                # Once it is kept, the history that it stands for is dropped.
+                if not (tip := end_of(self._digest_before(delta), [changes])):
+                    raise Declined("its changes do not follow its last snapshot")
+                self._tip = name._id, tip
                 self._send(header, refs, needs, [self.base.ref, *delta.earlier, name], changes, name)
         self._deltas.kept = [*delta.earlier, name]
         return delta.size_bytes * COPY_COST_S_PER_BYTE
+
+    def _digest_before(self, delta: Taken) -> bytes:
+        assert self.base
+        if not delta.earlier:
+            return self.base.image.id
+        if delta.earlier[-1]._id == self._tip[0]:
+            return self._tip[1]
+        links = _native.links_of(images_of(self._session, delta.earlier[-1:])[0])
+        return links[1] if links else b""
 
     @contextlib.contextmanager
     def _until_kept(self, file: int, unsynced: set[str], is_awaited: bool) -> Iterator[None]:
