@@ -25,10 +25,11 @@ const MIN_BUDGET_BYTES: u64 = 48 << 20;
 const KEPT_FREE_RATIO: u64 = 6;
 /// A swap file of up to this size is no reason to slow anybody.
 const TRIFLING_SWAP_BYTES: u64 = 512 << 20;
-/// Recovered actors leave one part in this many free, or else this much. Each is taken to need so much.
+/// Recovered actors leave one part in this many free, or else this much. Each is given this much, since what it
+/// takes may be slow to show.
 const RECOVERY_RESERVE_RATIO: u64 = 8;
 const MOST_RECOVERY_RESERVE_BYTES: u64 = 2 << 30;
-const RECOVERY_BYTES: u64 = 128 << 20;
+const RECOVERY_BYTES: u64 = 256 << 20;
 const ROOM_GAP: Duration = Duration::from_millis(250);
 /// Programs are taken to fill a machine's memory no faster than this.
 const FASTEST_BYTES_PER_US: u128 = 32_000;

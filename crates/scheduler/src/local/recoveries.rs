@@ -8,7 +8,7 @@ use upwell_protocol::{Duration, Time};
 
 /// By then an actor's memory shows in what is free.
 const ROUND: Duration = Duration::from_secs(1);
-const TRIAL_GAP: Duration = Duration::from_secs(2);
+const TRIAL_GAP: Duration = Duration::from_secs(10);
 /// For a cluster that lacks a machine, which may bring the room back.
 const PATIENT_TRIAL_GAP: Duration = Duration::from_secs(60);
 
@@ -18,7 +18,9 @@ pub(super) struct Recoveries {
     places: Option<u32>,
     started: u32,
     round_ends_at: Time,
+    /// The gap before a trial is counted from this.
     last_started_at: Option<Time>,
+    is_machine_missing: bool,
     is_cramped: bool,
 }
 
@@ -30,6 +32,9 @@ impl Recoveries {
     pub fn poll(&mut self, now: Time, is_machine_missing: bool) {
         if self.round_ends_at <= now {
             self.started = 0;
+        }
+        if std::mem::replace(&mut self.is_machine_missing, is_machine_missing) && !is_machine_missing {
+            self.last_started_at = Some(now);
         }
         let gap = if is_machine_missing { PATIENT_TRIAL_GAP } else { TRIAL_GAP };
         self.is_cramped = self.places == Some(0) && self.last_started_at.is_some_and(|at| now < at + gap);

@@ -239,7 +239,7 @@ class Writing:
             with mmap.mmap(delta.file, delta.size_bytes, prot=mmap.PROT_READ) as changes:
                 # Once it is kept, the history that it stands for is dropped.
                 if not (tip := end_of(self._digest_before(delta), [changes])):
-                    raise Declined("its changes do not follow its last snapshot")
+                    raise RuntimeError("its changes do not follow its last snapshot")
                 self._tip = name._id, tip
                 self._send(header, refs, needs, [self.base.ref, *delta.earlier, name], changes, name)
         self._deltas.kept = [*delta.earlier, name]
