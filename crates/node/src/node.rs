@@ -212,11 +212,9 @@ impl Node {
             Input::KilledForMemory(worker, kill) => self.shards.note_memory_kill(now, &mut self.commons, worker, kill),
             Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result } => {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
-                if !last_result.is_some_and(|it| self.shards.take_last_result(now, &mut self.commons, session, *it)) {
-                    self.shards.handle_closed(now, &mut self.commons, session, true);
-                }
+                self.shards.handle_closed(now, &mut self.commons, session, true, last_result.map(|it| *it));
             }
-            Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good),
+            Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good, None),
         }
     }
 

@@ -331,22 +331,21 @@ impl Shards {
         }
     }
 
-    /// Returns whether it counts. The shard then closes the session itself.
-    pub fn take_last_result(&mut self, now: Time, commons: &mut Commons, worker: SessionId, last: LastResult) -> bool {
-        let mut counts = false;
-        if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
-            let take = |shard: &mut Shard, cx: &mut Context| {
-                counts = shard.session_router().take_last_result(cx, worker, last)
-            };
-            self.on_behalf_of(Some(worker), now, commons, id, |shard, cx| shard.act(cx, take));
+    /// A worker's shard closes its session, once it has served all that was asked.
+    pub fn handle_closed(
+        &mut self,
+        now: Time,
+        commons: &mut Commons,
+        session: SessionId,
+        for_good: bool,
+        last: Option<LastResult>,
+    ) {
+        let Some(&Attachment { shard: id, .. }) = self.sessions.get(&session) else { return };
+        let end = |shard: &mut Shard, cx: &mut Context| shard.session_router().handle_end(cx, session, for_good, last);
+        if self.get(id).is_none_or(|shard| shard.driver_on(session).is_some()) {
+            self.forget(session);
         }
-        counts
-    }
-
-    pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
-        if let Some(Attachment { shard: id, .. }) = self.sessions.remove(&session) {
-            self.with(now, commons, id, |shard, cx| shard.session_router().detach(cx, session, for_good));
-        }
+        self.on_behalf_of(Some(session), now, commons, id, |shard, cx| shard.act(cx, end));
     }
 
     /// Takes back the replies of this turn that would lend a blob which has just been found damaged, and all behind

@@ -75,8 +75,10 @@ impl Lead {
         self.waits_for_output_snapshots = 0;
     }
 
-    /// In a process that now speaks to another node, which will say again whatever it is to know.
+    /// In a process that now speaks to another node, which will say again whatever it is to know. It may have died of a
+    /// fault with a submission held, and would do so each time.
     pub fn go_on_from_output_snapshot(&mut self) {
+        self.waits_for_output_snapshots = 0;
         (self.is_allowed, self.withholds_until, self.withheld) = Default::default();
     }
 }

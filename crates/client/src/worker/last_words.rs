@@ -4,18 +4,20 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use std::{mem, ptr};
+use std::{mem, ptr, thread};
 
 use upwell_protocol::session::Op;
 
 use crate::Session;
 use crate::threads::context::Contexts;
 use crate::threads::exchange::Exchange;
+use crate::threads::waiters::Want;
 
 const FAULTS: [libc::c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT, libc::SIGTRAP];
 /// The dying thread may hold the session's lock itself.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITE_PAUSE: Duration = Duration::from_micros(200);
 /// A process whose memory is damaged may hang in the attempt, and is then ended by an alarm.
 const FAULT_TIMEOUT_S: u32 = 5;
 
@@ -74,6 +76,12 @@ fn speak(is_fault: bool) {
         state.session.tell(step, Op::HasChanged(when));
     }
     state.session.tell(step, Op::Dying);
+    // The socket may be full, and the calls that wait for it have returned.
+    state.flush();
+    while !state.is_met(Want::Written) {
+        thread::sleep(WRITE_PAUSE);
+        state.try_write();
+    }
 }
 
 extern "C" fn handle_exit() {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use upwell_protocol::session::{Op, PutKind, Request};
 use upwell_protocol::{Blob, CallerId, Duration, Failure, Lsn, Map, ObjectId, SessionId, TaskId, Time};
 
+use crate::LastResult;
 use crate::shard::log::ProvisionalBlobs;
 
 pub(crate) struct Callers {
@@ -41,8 +42,11 @@ pub(crate) struct Caller {
     pub has_told_of_wait: bool,
     /// The last of its tasks whose results lineage would not be sure to bring back.
     pub unrepeatable: Option<TaskId>,
-    /// Its process has ended, and its session lasts only until its backlog has been served.
-    pub is_dead: bool,
+    /// Set once a worker's process has ended, to whether that was a crash. Its session lasts until its backlog has been
+    /// served.
+    pub has_crashed: Option<bool>,
+    /// What the runtime has made of that end, if it was a script's. Its turn comes after the backlog.
+    pub last_result: Option<Box<LastResult>>,
 }
 
 impl Caller {
@@ -67,7 +71,8 @@ impl Caller {
             hinted_since: None,
             has_told_of_wait: false,
             unrepeatable: None,
-            is_dead: false,
+            has_crashed: None,
+            last_result: None,
         }
     }
 }

@@ -141,8 +141,19 @@ impl SessionRouter<'_> {
         }
     }
 
-    /// Returns whether it counts. It is then served in its turn, as the worker's own would have been.
-    pub fn take_last_result(&mut self, cx: &mut Context, session: SessionId, last: LastResult) -> bool {
+    /// The client has gone. A worker may have gone on from each of its requests, and how it ended shows that. So they
+    /// are all served first, and its end is judged as if it had waited for them.
+    pub fn handle_end(&mut self, cx: &mut Context, session: SessionId, died: bool, last: Option<LastResult>) {
+        let Some(caller) = self.callers.get(session).filter(|caller| !caller.driver) else {
+            return self.detach(cx, session, died);
+        };
+        (caller.has_crashed, caller.last_result) = (Some(died), last.map(Box::new));
+        self.handler.executor.handle_end(session);
+        self.serve_backlog(cx, session);
+    }
+
+    /// If it counts, it is served as the worker's own would have been.
+    fn take_last_result(&mut self, cx: &mut Context, session: SessionId, last: LastResult) {
         let (
             RequestHandler { shard_log, executor, blob_replicator, .. },
             LastResult { step, finish, has_exited, notes },
@@ -157,8 +168,7 @@ impl SessionRouter<'_> {
                 .is_some_and(|work_item| has_exited || work_item.is_last_attempt(attempt.step.index, attempt.outputs()))
         });
         let Some((attempt, caller)) = attempt.zip(self.callers.get(session)) else {
-            blobs_of(&request).into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));
-            return false;
+            return blobs_of(&request).into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));
         };
         if !has_exited {
             recording::keep_last_crash(cx, shard_log.tables(), attempt.step);
@@ -166,20 +176,23 @@ impl SessionRouter<'_> {
         if let Some(driver) = shard_log.tables().step(attempt.step).map(|step| step.spec.driver) {
             notes.into_iter().for_each(|note| shard_log.notify_once_saved(cx, driver, Notice::Job(note.into())));
         }
-        caller.is_dead = true;
-        self.handle_request(cx, session, request);
-        true
+        caller.backlog.push_back(request);
     }
 
     pub fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
             let RequestHandler { shard_log, executor, reads, blob_replicator, .. } = &mut self.handler;
-            if caller.is_dead && caller.backlog.is_empty() {
-                cx.outbox.push(Output::Close(session));
-                return self.detach(cx, session, true);
-            }
             if caller.backlog.len() < batch_size(&caller.backlog) {
-                return;
+                let Some(has_crashed) = caller.has_crashed else { return };
+                // An output snapshot that has come in part counts for nothing, and nor do its requests.
+                let unserved = std::mem::take(&mut caller.backlog);
+                unserved.iter().flat_map(blobs_of).for_each(|blob| blob_replicator.let_go(shard_log, blob));
+                if let Some(last) = caller.last_result.take() {
+                    self.take_last_result(cx, session, *last);
+                    continue;
+                }
+                cx.outbox.push(Output::Close(session));
+                return self.detach(cx, session, has_crashed);
             }
             let place = caller.ready.len();
             let request = &mut caller.backlog[place];
@@ -379,12 +392,14 @@ impl SessionRouter<'_> {
         self.detach(cx, session, false);
     }
 
-    pub fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
+    fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
         self.handler.flush_predictor.forget(session);
         let RequestHandler { shard_log, appender, executor, interruptions, blob_replicator, reads, .. } =
             &mut self.handler;
         let Some(caller) = self.callers.remove(session) else { return };
-        caller.backlog.iter().flat_map(blobs_of).for_each(|blob| blob_replicator.let_go(shard_log, blob));
+        let of_last_result = caller.last_result.iter().flat_map(|last| &last.finish.results).filter_map(Value::blob);
+        let unserved = caller.backlog.iter().flat_map(blobs_of).chain(of_last_result.map(|blob| blob.id));
+        unserved.for_each(|blob| blob_replicator.let_go(shard_log, blob));
         if !caller.driver {
             shard_log.remove_worker(session);
             appender.remove_worker(cx, shard_log, session);

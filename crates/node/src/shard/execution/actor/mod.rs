@@ -35,6 +35,8 @@ const MIN_STEPS_IN_FLIGHT: usize = 2;
 pub(crate) struct ActorInstance {
     pub work_item: TaskId,
     pub session: SessionId,
+    /// Its worker's process has.
+    pub has_ended: bool,
     gpus: Vec<u32>,
     /// The index of the next step to send, or `None` until the worker has the state to start from.
     next: Option<u64>,
@@ -111,6 +113,7 @@ impl ActorInstance {
         ActorInstance {
             work_item: id,
             session,
+            has_ended: false,
             gpus,
             next: None,
             in_flight: VecDeque::new(),

@@ -17,6 +17,12 @@ const BACKOFF_STEP: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 impl Executor {
+    /// The worker's process has ended, and some of its requests may yet be served. It is given nothing more.
+    pub fn handle_end(&mut self, worker: SessionId) {
+        self.worker_pool.withhold(worker);
+        self.host_on(worker).into_iter().for_each(|instance| instance.has_ended = true);
+    }
+
     /// Has all that the worker was running start again. A crash counts against whatever may have caused it.
     pub fn remove_worker(
         &mut self,

@@ -263,6 +263,9 @@ impl Executor {
         if !self.pending_checkpoints.is_under_way(instance.session) {
             instance.end_image(cx.now, &mut self.checkpoints);
         }
+        if instance.has_ended {
+            return;
+        }
         instance.warn_if_far_behind(cx, shard_log);
         let session = instance.session;
         let is_older = self.workers.is_older_engine(session);
