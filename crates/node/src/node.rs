@@ -619,7 +619,7 @@ impl Node {
     fn poll_departure(&mut self, now: Time) {
         let me = self.id();
         if self.departure.is_some() && self.shards.get(me.shard()).is_some_and(Shard::has_files_to_close) {
-            self.with_shard(now, me.shard(), Shard::close_files);
+            self.with_shard(now, me.shard(), |shard, _| shard.close_files());
         }
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);

@@ -237,6 +237,10 @@ impl Shard {
                         }
                     }
                 }
+                Deferred::Dismissal(worker) => {
+                    self.rounds.stir();
+                    self.interruptions.tell_of_dismissal(cx, worker)
+                }
                 Deferred::Post(to, count) => self.messenger.post(to, count),
                 Deferred::Acknowledge(from, count) => self.messenger.acknowledge(cx.now, from, count),
                 Deferred::DropBlob(blob) => blob_replicator.drop_blob(cx, shard_log, blob),
@@ -283,7 +287,7 @@ impl Shard {
             }
             Effect::Dismissed(actor) => {
                 if let Some(worker) = executor.worker_of(actor) {
-                    self.interruptions.dismiss(cx, worker);
+                    self.interruptions.dismiss(shard_log, worker, shard_log.appended());
                 }
             }
             Effect::Cancelled(step) => {
@@ -467,7 +471,7 @@ impl Shard {
             self.poll_claims(cx);
             self.executor.poll(cx, &mut self.shard_log, &mut self.blob_replicator);
             while let Some(worker) = self.executor.worker_pool.poll_retirement(cx.now) {
-                if !self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker) {
+                if !self.interruptions.dismiss_if_closing(&mut self.shard_log, &mut self.executor, worker) {
                     self.session_router().close(cx, worker);
                 }
             }
@@ -779,9 +783,9 @@ impl Shard {
     }
 
     /// For a node that is about to exit.
-    pub fn close_files(&mut self, cx: &mut Context) {
+    pub fn close_files(&mut self) {
         while let Some(worker) = self.interruptions.next_to_close(&self.executor) {
-            self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker);
+            self.interruptions.dismiss_if_closing(&mut self.shard_log, &mut self.executor, worker);
         }
     }
 

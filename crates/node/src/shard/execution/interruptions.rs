@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Cancel, Duration, Failure, SessionId, TaskId, Time, earliest};
+use upwell_protocol::{Cancel, Duration, Failure, Lsn, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::{Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
 use super::executor::Executor;
 use super::unwinding;
 use crate::context::Context;
-use crate::shard::log::{Mark, ShardLog};
+use crate::shard::log::{Deferred, Mark, ShardLog};
 
 /// How long an actor whose last handle has gone may take over its hooks, and then its worker over its exit.
 pub(crate) const SHUTDOWN_HOOK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,8 +40,8 @@ pub(crate) struct Interruptions {
     silenced: BTreeSet<SessionId>,
     /// Workers in which tasks have left files open. They are dismissed, so that they can close those.
     closing: BTreeSet<SessionId>,
-    /// Workers that have been dismissed, and when they go if they have not by themselves.
-    departing: BTreeMap<SessionId, Time>,
+    /// Workers that have been dismissed. Once they have been told, with when they go if they have not by themselves.
+    departing: BTreeMap<SessionId, Option<Time>>,
     /// When a cancelled task that is being allowed to repeat its result may have run for too long to have had one.
     look_at: Option<Time>,
 }
@@ -150,9 +150,18 @@ impl Interruptions {
         self.retiring.insert(worker);
     }
 
-    pub fn dismiss(&mut self, cx: &mut Context, worker: SessionId) {
-        cx.reply(worker, Reply::ShutdownHook);
-        self.departing.insert(worker, cx.now + SHUTDOWN_HOOK_TIMEOUT);
+    /// The worker will finish its files with no gate. So it is told only once `rests_on` is replicated, which must cover
+    /// all that it knows, and the end of its work.
+    pub fn dismiss(&mut self, shard_log: &mut ShardLog, worker: SessionId, rests_on: Lsn) {
+        self.departing.insert(worker, None);
+        shard_log.wait_for(Mark::Replicated, rests_on, Deferred::Dismissal(worker));
+    }
+
+    pub fn tell_of_dismissal(&mut self, cx: &mut Context, worker: SessionId) {
+        if let Some(by) = self.departing.get_mut(&worker) {
+            *by = Some(cx.now + SHUTDOWN_HOOK_TIMEOUT);
+            cx.reply(worker, Reply::ShutdownHook);
+        }
     }
 
     pub fn expect_shutdown_hook(&mut self, worker: SessionId) {
@@ -160,13 +169,13 @@ impl Interruptions {
     }
 
     /// For an idle worker that is to go. Returns whether it will by itself.
-    pub fn dismiss_if_closing(&mut self, cx: &mut Context, executor: &mut Executor, worker: SessionId) -> bool {
+    pub fn dismiss_if_closing(&mut self, shard_log: &mut ShardLog, executor: &mut Executor, worker: SessionId) -> bool {
         let is_closing = self.closing.contains(&worker);
         if is_closing && !self.is_departing(worker) {
             executor.worker_pool.withhold(worker);
             executor.worker_pool.forget(worker);
             self.retiring.remove(&worker);
-            self.dismiss(cx, worker);
+            self.dismiss(shard_log, worker, shard_log.known_to(worker));
         }
         is_closing
     }
@@ -206,7 +215,7 @@ impl Interruptions {
     /// Call this before starting work items, so that a cancelled step is not run again. Returns a worker that must go.
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor) -> Option<SessionId> {
         for worker in Vec::from_iter(self.retiring.intersection(&self.closing).copied()) {
-            _ = !executor.is_busy(worker) && self.dismiss_if_closing(cx, executor, worker);
+            _ = !executor.is_busy(worker) && self.dismiss_if_closing(shard_log, executor, worker);
         }
         let executor = &*executor;
         let mut doomed = None;
@@ -311,7 +320,7 @@ impl Interruptions {
             false
         });
         let retired = || self.retiring.iter().copied().find(|worker| !executor.is_busy(*worker));
-        let overdue = || self.departing.iter().find(|(_, by)| **by <= cx.now).map(|(worker, _)| *worker);
+        let overdue = || self.departing.iter().find(|(_, by)| by.is_some_and(|by| by <= cx.now)).map(|(worker, _)| *worker);
         doomed.or(self.silenced.first().copied()).or_else(retired).or_else(overdue)
     }
 
@@ -320,6 +329,6 @@ impl Interruptions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.departing.values().copied().chain(self.look_at).min()
+        self.departing.values().flatten().copied().chain(self.look_at).min()
     }
 }

@@ -74,6 +74,8 @@ pub(crate) enum Deferred {
     Reply(SessionId, Box<Reply>),
     /// The answer to this request, which waits for the worker's deferred appends too.
     SavedAsOf(SessionId, u64),
+    /// The worker is to clean up, and exit.
+    Dismissal(SessionId),
     /// This many shard messages to that shard may leave.
     Post(ShardId, u64),
     /// This many shard messages from that shard are saved.
