@@ -76,6 +76,10 @@ fn is_print(request: &Request) -> bool {
     class_of(request) == Class::Print
 }
 
+fn is_checkpointed_reply(request: &Request) -> bool {
+    matches!(&request.op, Op::Finish(finish) if finish.checkpoint.is_some())
+}
+
 fn is_turns(request: &Request) -> bool {
     matches!(request.op, Op::Turns(_))
 }
@@ -181,6 +185,12 @@ impl Gate {
                 // An output would have to leave without its output snapshot, so the node is left to drop that image.
                 Output::Request(Request { op: Op::BeginCheckpoint, .. }, _) if self.holds_any_output() => {}
                 Output::Request(request, _) if self.owes_notice && is_turns(&request) => self.late_turns.push(request),
+                // Its checkpoint takes the chain's place, so the chain must stay good until that has come.
+                Output::Request(request, blobs) if self.owes_notice && is_checkpointed_reply(&request) => {
+                    self.released.push_back(Output::Request(request, blobs));
+                    self.late_turns.clear();
+                    self.give_owed_notice();
+                }
                 Output::Request(request, blobs) if self.must_hold(&request) => self.hold(request, blobs),
                 output if self.released.is_empty() => return Some(output),
                 output => self.released.push_back(output),
@@ -196,7 +206,9 @@ impl Gate {
     }
 
     fn must_hold(&mut self, request: &Request) -> bool {
-        if self.owes_notice && outdates_chain(request) {
+        // No history has these, and only a later output could show them.
+        let is_on_lease = request.within.is_none() && matches!(request.op, Op::Put { .. } | Op::Pin(_));
+        if self.owes_notice && outdates_chain(request) && !is_on_lease {
             self.give_owed_notice();
         }
         let is_exempt =
