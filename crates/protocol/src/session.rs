@@ -394,7 +394,12 @@ impl Op {
                 | Op::Pin(_)
                 | Op::Cancel(_)
                 | Op::Consume { .. }
-        )
+        ) || self.is_kept_notice()
+    }
+
+    /// Whether it is for people to read, and yet enters the log.
+    pub fn is_kept_notice(&self) -> bool {
+        matches!(self, Op::Notify { notice: Notice::Job(_) | Notice::Measured(_), .. } | Op::Warn { .. })
     }
 
     /// Whether this may make a lasting difference that depends on its step's inputs.

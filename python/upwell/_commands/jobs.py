@@ -61,6 +61,7 @@ def submit(project: Project) -> str:
     with upwell.batch():
         result = script.submit(host, project.path, project.source, project.argv, project.entry)
         notes.runs(driver, result._id)
+        session.flush()  # A job whose last note is lost is dropped when this driver leaves.
     return result.hex()
 
 

@@ -130,6 +130,13 @@ impl RequestHandler<'_> {
                 (Op::MayRecord(_), Some(failure)) => {
                     cx.reply(session, Reply::Stuck { number, reason: failure.to_string() });
                 }
+                (op, _) if driver && op.is_kept_notice() => {
+                    // Its own record does not say whose request it was, and the driver may send it again.
+                    let was_in_transaction = cx.copies.set_in_transaction(self.shard_log.shard, true);
+                    self.shard_log.commit(cx, Record::Release { by: lease, objects: Vec::new() });
+                    self.carry_out(cx, asker, lease, op);
+                    cx.copies.set_in_transaction(self.shard_log.shard, was_in_transaction);
+                }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
             if self.executor.host_on(session).is_some_and(|instance| instance.findings.must_end()) {
