@@ -10,6 +10,8 @@ const BARRED_FOR: Duration = Duration::from_secs(1);
 const AVOIDED_FOR: Duration = Duration::from_secs(30);
 /// Both periods double with each eviction of the same copy, so that a lasting fault causes ever less churn.
 const MOST_DOUBLINGS: u32 = 5;
+/// A later answer may be from a primary that has gone deaf since.
+const CHALLENGE_LIFETIME: Duration = Duration::from_secs(5);
 const EVICTIONS_OF_ISOLATION: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,11 +42,32 @@ impl Eviction {
 }
 
 #[derive(Default)]
-pub(crate) struct Evictions(BTreeMap<ShardId, BTreeMap<Peer, Eviction>>);
+pub(crate) struct Evictions {
+    by_shard: BTreeMap<ShardId, BTreeMap<Peer, Eviction>>,
+    /// The version that each primary is to show that it has heard of, and when that was asked.
+    challenges: BTreeMap<ShardId, (u64, Time)>,
+}
 
 impl Evictions {
+    /// For a request that was made under `version`. Returns whether that answers a challenge. If not, the shard is to
+    /// be given its next version.
+    pub(super) fn challenge(&mut self, now: Time, shard: ShardId, version: u64) -> bool {
+        self.challenges.retain(|_, (_, at)| now - *at < CHALLENGE_LIFETIME);
+        let is_answered = self.challenges.get(&shard).is_some_and(|(awaited, _)| *awaited <= version);
+        if is_answered {
+            self.challenges.remove(&shard);
+        } else {
+            self.challenges.insert(shard, (version + 1, now));
+        }
+        is_answered
+    }
+
+    pub(super) fn is_challenged(&self, shard: ShardId, version: u64) -> bool {
+        self.challenges.get(&shard).is_some_and(|(awaited, _)| *awaited == version)
+    }
+
     pub(super) fn record(&mut self, now: Time, shard: ShardId, copy: Peer) {
-        let evictions = self.0.entry(shard).or_default();
+        let evictions = self.by_shard.entry(shard).or_default();
         let doublings = match evictions.get(&copy) {
             Some(earlier) if earlier.standing == Standing::Barred => return,
             Some(earlier) => (earlier.doublings + 1).min(MOST_DOUBLINGS),
@@ -54,7 +77,7 @@ impl Evictions {
     }
 
     pub(super) fn standing(&self, shard: ShardId, copy: Peer) -> Standing {
-        self.0
+        self.by_shard
             .get(&shard)
             .and_then(|evictions| evictions.get(&copy))
             .map_or(Standing::Good, |eviction| eviction.standing)
@@ -62,12 +85,12 @@ impl Evictions {
 
     /// Whether the shard has given up on so many living copies that the fault is probably in its primary's links.
     pub(super) fn suggests_isolation(&self, shard: ShardId) -> bool {
-        let evictions = self.0.get(&shard).into_iter().flat_map(BTreeMap::values);
+        let evictions = self.by_shard.get(&shard).into_iter().flat_map(BTreeMap::values);
         evictions.filter(|eviction| eviction.standing != Standing::Good).count() >= EVICTIONS_OF_ISOLATION
     }
 
     pub(super) fn forget_the_dead(&mut self, view: &View) {
-        self.0.retain(|_, evictions| {
+        self.by_shard.retain(|_, evictions| {
             evictions.retain(|copy, _| topology::is_living(view, *copy));
             !evictions.is_empty()
         });
@@ -76,7 +99,7 @@ impl Evictions {
     /// Returns whether any standing has improved.
     pub fn poll(&mut self, now: Time) -> bool {
         let mut improved = false;
-        let evictions = self.0.values_mut().flat_map(BTreeMap::values_mut);
+        let evictions = self.by_shard.values_mut().flat_map(BTreeMap::values_mut);
         for eviction in evictions.filter(|eviction| eviction.improves_at().is_some_and(|at| now >= at)) {
             eviction.standing = if eviction.standing == Standing::Barred { Standing::Avoided } else { Standing::Good };
             improved = true;
@@ -85,6 +108,6 @@ impl Evictions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.0.values().flat_map(BTreeMap::values).filter_map(Eviction::improves_at).min()
+        self.by_shard.values().flat_map(BTreeMap::values).filter_map(Eviction::improves_at).min()
     }
 }

@@ -56,9 +56,10 @@ pub(super) fn revise(
         let requests = requests.get(&shard).map_or(&[][..], Vec::as_slice);
         let mut config = reviser.revise(shard, old, requests);
         has_learners |= !config.learners.is_empty();
+        let is_challenged = reviser.evictions.is_challenged(shard, old.version + 1);
         let restarts = requests.iter().any(|request| matches!(request, ShardChange::Restart { .. }));
         config.epoch.0 += u32::from(config.primary.is_some() && (restarts || config.primary != old.primary));
-        (config != **old).then(|| {
+        (config != **old || is_challenged).then(|| {
             config.version += 1;
             (shard, config)
         })
@@ -152,7 +153,13 @@ impl Reviser<'_> {
 
     /// The last backup stays until another is in sync: without it nothing could be saved anyway, or promoted. So does
     /// the last copy on a steady machine, while another such machine could take its place.
+    ///
+    /// A rack that hears nothing blames its only outside copy, and is then declared dead. So that copy goes only once
+    /// the primary has asked again under the next version, which shows that it can hear.
     fn evict(&mut self, shard: ShardId, config: &mut ShardConfig, copy: Peer) {
+        if self.is_last_outside_rack(config, copy) && !self.evictions.challenge(self.now, shard, config.version) {
+            return;
+        }
         if config.backups.contains(&copy) || config.learners.contains(&copy) {
             self.evictions.record(self.now, shard, copy);
             // It may be just this stand-in that the home node cannot reach, so the next has its turn.
@@ -175,10 +182,17 @@ impl Reviser<'_> {
     /// The copy is still wanted, and so is taken on as a learner in the same change.
     fn demote(&self, config: &mut ShardConfig, copy: Peer) {
         let has_all_copies = config.in_sync().count() >= self.placement.copies.min(self.placement.living_machines);
-        if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !self.is_last_steady(config, copy)
-        {
+        let must_stay = self.is_last_steady(config, copy) || self.is_last_outside_rack(config, copy);
+        if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !must_stay {
             config.backups.retain(|backup| *backup != copy);
         }
+    }
+
+    /// Whether it is a backup without which several copies would be left, all in one rack.
+    fn is_last_outside_rack(&self, config: &ShardConfig, copy: Peer) -> bool {
+        let rack = |peer: &Peer| self.view.living(peer.node).map(|info| &info.rack);
+        let rest: Vec<_> = config.in_sync().filter(|other| **other != copy).map(rack).collect();
+        config.backups.contains(&copy) && rest.len() > 1 && rest.iter().all(|it| *it == rest[0] && *it != rack(&copy))
     }
 
     fn is_last_steady(&self, config: &ShardConfig, copy: Peer) -> bool {
