@@ -1761,6 +1761,9 @@ class TaskContext:
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
     @staticmethod
+    def explain_end_of(group: int) -> None:
+        """The process is about to signal this group, so its leader's end is no sign of a shutdown."""
+    @staticmethod
     def set_outside_history(is_outside: bool) -> None:
         """While it is, a crash is not blamed on what the step has read."""
     def report_restored(self) -> None: ...

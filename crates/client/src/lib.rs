@@ -37,7 +37,7 @@ pub use worker::capturer::{Capturer, Holdings};
 pub use worker::gate::{Gate, Sealed};
 pub use worker::task_context::TaskContext;
 pub use worker::{Inputs, Worker};
-pub use worker::{affinity, footprint, last_words, lead, write_lease};
+pub use worker::{affinity, footprint, last_words, lead, shutdown, write_lease};
 
 /// It is called as an input is recorded, with the session's lock held.
 pub static ON_INPUT: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();

@@ -1,5 +1,5 @@
 //! All that the threads of a session share, under one lock: the protocol's state machine, and the sockets that it is
-//! driven with. Nothing here blocks, or calls the host.
+//! driven with. Nothing here calls the host, or blocks but for a sign of a [`shutdown`].
 
 use std::io;
 use std::net::SocketAddr;
@@ -24,7 +24,7 @@ use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
 use crate::worker::affinity::Affinity;
 use crate::worker::footprint::Footprint;
-use crate::worker::lead;
+use crate::worker::{lead, shutdown};
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -221,6 +221,9 @@ impl State {
 
     /// Does all that the state machine asks for. No thread lets go of the lock before this.
     pub fn carry_out(&mut self) {
+        if self.session.role == Role::Worker && shutdown::take_sign() {
+            self.core_map().into_iter().for_each(shutdown::wait_out);
+        }
         let is_gated = self.session.is_gated();
         self.session.bypass_gate(is_gated && context::is_checkpointing());
         while let Some(output) = self.session.poll_output() {

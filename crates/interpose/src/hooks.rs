@@ -116,6 +116,9 @@ pub trait Children: Sync {
 
     /// Of a child that may have been restored since it had this ID.
     fn present_id(&self, known: i32) -> i32;
+
+    /// A wait for this one has given this status. It may be in a signal's handler.
+    fn note_end(&self, child: i32, status: i32);
 }
 
 pub fn set_children(children: &'static dyn Children) {

@@ -1,4 +1,4 @@
-//! Which of a node's actors has which core, and the last reply of each such actor.
+//! Which of a node's actors has which core, the last reply of each such actor, and whether the node is ending.
 //!
 //! It lies near the end of the node's shared memory, where workers read it with no request. It is advice, so a reader
 //! may find it out of date.
@@ -19,6 +19,8 @@ pub const MAX_MESSAGE_BYTES: usize = 4096 - 3 * WORD_BYTES;
 
 #[repr(C)]
 pub struct CoreMap {
+    /// The node has been signalled to end. It comes first, since older engines find the rest from the end.
+    is_shutting_down: AtomicU64,
     mailboxes: [Mailbox; CpuSet::MAX_CPU],
     /// No core from this one on is anybody's.
     end: AtomicU64,
@@ -90,6 +92,15 @@ impl CoreMap {
         self.end.store(last.map_or(0, |last| last as u64 + 1), Relaxed);
         self.mailboxes[core].call.store(Key::NONE.0, Relaxed);
         self.mailboxes[core].wake();
+    }
+
+    /// Only for the node.
+    pub fn note_shutdown(&self) {
+        self.is_shutting_down.store(1, Relaxed);
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Relaxed) != 0
     }
 
     pub fn has(&self, core: usize, actor: Key) -> bool {

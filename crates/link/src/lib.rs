@@ -11,6 +11,7 @@ pub mod leftovers;
 pub mod memory;
 pub mod private;
 pub mod sealing;
+pub mod shutdown;
 pub mod supervisor;
 pub mod tls;
 pub mod unix;

@@ -139,6 +139,12 @@ impl TaskContext {
         client::last_words::say();
     }
 
+    /// The process is about to signal this group.
+    #[staticmethod]
+    fn explain_end_of(group: i32) {
+        client::shutdown::explain_end_of(group);
+    }
+
     #[staticmethod]
     fn set_outside_history(is_outside: bool) {
         client::last_words::set_outside_history(is_outside);

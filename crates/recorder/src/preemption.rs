@@ -8,14 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{mem, ptr};
 
 use pyo3::prelude::*;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpid, kill_process, waitid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, WaitIdStatus, waitid};
 use rustix::time::{ClockId, clock_gettime};
 use upwell_proc::Stat;
 use upwell_proc::in_place::{for_each_number, read_line};
 
 const PEEK: WaitIdOptions = WaitIdOptions::EXITED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
-/// Slurm signals the processes of a job within this time of each other.
-const WARNING_SPREAD_MS: u64 = 500;
+const WARNING_SPREAD_MS: u64 = upwell_link::shutdown::SIGNAL_SPREAD.as_millis() as u64;
 const PID_BITS: u32 = 22;
 
 /// When some children ended, each above its PID. The kernel does not keep that.
@@ -85,7 +84,14 @@ fn has_long_ended(pid: u32) -> bool {
 pub fn die_with_children(signal: libc::c_int) {
     let has_children = waitid(WaitId::All, PEEK).is_ok();
     if has_children && !spares_all_children(signal) {
-        _ = kill_process(getpid(), Signal::KILL);
+        // SAFETY: all zeros is an empty set. By this signal its node knows the death for part of the warning.
+        unsafe {
+            let mut own = mem::zeroed();
+            libc::sigaddset(&mut own, libc::SIGTERM);
+            libc::signal(libc::SIGTERM, libc::SIG_DFL);
+            libc::pthread_sigmask(libc::SIG_UNBLOCK, &own, ptr::null_mut());
+            libc::raise(libc::SIGTERM);
+        }
     }
 }
 

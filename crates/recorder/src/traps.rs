@@ -224,6 +224,7 @@ extern "C" fn overhear(signal: c_int, info: *mut libc::siginfo_t, context: *mut 
             action_of(signal).is_some_and(|it| it.sa_sigaction == overhearer() && it.sa_flags & libc::SA_SIGINFO != 0);
         if !(is_told && is_own_doing(signal, &*info, context.cast::<libc::ucontext_t>().as_ref())) {
             HAS_HEARD_STRANGER.store(true, SeqCst);
+            upwell_client::shutdown::note_sign();
         }
         *libc::__errno_location() = error;
         mem::transmute::<usize, extern "C" fn(c_int)>(PYTHONS_HANDLER.load(SeqCst))(signal);

@@ -385,10 +385,13 @@ impl<C: Core> EventLoop<C> {
                 tokens::SESSIONS => self.sessions.notice(event),
                 tokens::EXITS => self.sessions.exited(event.token()),
                 tokens::PIPES => self.sessions.consoles.read(event.token(), event.is_read_closed(), &mut self.inbox),
-                tokens::FORK_SERVER => self.sessions.read_reports(&self.blobs, &mut self.inbox),
+                tokens::FORK_SERVER => self.sessions.read_reports(now, &self.blobs, &mut self.inbox),
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
-                tokens::SIGNALS if signals::stop_request_count() == 1 => self.inbox.push(Input::Terminate),
+                tokens::SIGNALS if signals::stop_request_count() == 1 => {
+                    self.blobs.store.arena.core_map().note_shutdown();
+                    self.inbox.push(Input::Terminate)
+                }
                 tokens::SIGNALS if signals::stop_request_count() == 2 && self.core.has_files_to_close() => {
                     self.stops_once_files_are_closed = true;
                     self.inbox.push(Input::Terminate)

@@ -399,8 +399,6 @@ def _note_handlers() -> None:
     @functools.wraps(set_for_real)
     def set_handler(signalnum: int, handler: Any) -> Any:
         earlier = set_for_real(signalnum, handler)
-        if callable(handler):
-            Spooler.note_handler(signalnum)
         Spooler.note_default_action(signalnum)
         return earlier
 

@@ -62,6 +62,7 @@ pub fn say() {
 fn speak(is_fault: bool) {
     let Some((exchange, contexts)) = SPEAKER.get() else { return };
     let Some(mut state) = exchange.try_lock_for(LOCK_TIMEOUT).filter(|state| state.ending.is_none()) else { return };
+    super::shutdown::look_at_children();
     // A thread of an actor's pool acts for no call, but its piece of work is an input stream of one.
     let context = contexts.get();
     let step = context.input_stream.map(|(parent, _)| parent).or(context.step);

@@ -12,6 +12,7 @@ pub mod lead;
 mod long_steps;
 mod peers;
 pub mod pool;
+pub mod shutdown;
 mod spin_wait;
 pub mod task_context;
 pub mod write_lease;
@@ -165,6 +166,9 @@ impl Worker<'_> {
         let checkpoint =
             checkpoint.map(|state| submitter.stage(host, state, Digest::default, &mut blobs)).transpose()?;
 
+        if values.iter().any(|value| value.is_error) {
+            shutdown::look_at_children();
+        }
         let mut state = submitter.exchange.open()?;
         let now = state.now();
         let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));

@@ -30,6 +30,9 @@ pub fn finish_wait(call: &Syscall, was_changed: bool, frame: &mut Frame, registe
     let known = call.arguments[0] as i32;
     let present = CHILDREN.get().map_or(known, |it| it.present_id(known));
     if frame.result > 0 {
+        // SAFETY: the kernel has just written the status there, unless that is nowhere.
+        let status = unsafe { std::ptr::with_exposed_provenance::<i32>(call.arguments[1]).as_ref() };
+        CHILDREN.get().zip(status).inspect(|(it, status)| it.note_end(frame.result as i32, **status));
         frame.result = known.into();
     } else if frame.result == -libc::ECHILD as i64 && present != known && (!was_changed || is_child(present)) {
         frame.replaced = Default::default();

@@ -381,6 +381,7 @@ impl Ending {
     fn report(&self, host: &impl Host, status: u8) -> ! {
         let worker = Worker(&self.client);
         TaskContext(&self.client).act_for(Some(self.step));
+        upwell_client::shutdown::look_at_children();
         _ = upwell_client::Gate(&self.client).abandon();
         let finish = || {
             let [out, err] = self.spooler.get().join()?;

@@ -3,11 +3,13 @@
 use std::ffi::c_int;
 use std::{mem, process, ptr};
 
-use upwell_client::last_words;
+use upwell_client::{last_words, shutdown};
 
 pub fn handle_kill(pid: libc::pid_t, signal: c_int) {
     if pid as u32 == process::id() {
         handle_own_signal(signal);
+    } else if signal != 0 {
+        shutdown::explain_end_of(pid);
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::{io, iter, mem, ptr};
 
 use libc::{id_t, idtype_t, pid_t, rusage, siginfo_t};
+use upwell_client::shutdown;
 use upwell_snapshot::ids;
 
 /// The real ones. The engine's own imports would hide the calls from interception.
@@ -42,9 +43,11 @@ fn by_present_id(known: pid_t, wait: impl Fn(pid_t) -> c_int) -> c_int {
 
 pub unsafe extern "C-unwind" fn wait4(id: pid_t, status: *mut c_int, options: c_int, usage: *mut rusage) -> pid_t {
     type Real = unsafe extern "C-unwind" fn(pid_t, *mut c_int, c_int, *mut rusage) -> pid_t;
-    // SAFETY: it is the function that the caller meant, with its arguments.
+    // SAFETY: it is the function that the caller meant, with its arguments. It fills in the status of any that it finds.
     match by_present_id(id, |id| unsafe {
-        mem::transmute::<usize, Real>(WAIT4.load(Relaxed))(id, status, options, usage)
+        let ended = mem::transmute::<usize, Real>(WAIT4.load(Relaxed))(id, status, options, usage);
+        status.as_ref().filter(|_| ended > 0).inspect(|status| shutdown::note_end_of(ended, **status));
+        ended
     }) {
         1.. if id > 0 => (take_left(id), id).1,
         -1 if io::Error::last_os_error().raw_os_error() == Some(libc::ECHILD) && take_left(id) => {
@@ -81,6 +84,7 @@ pub unsafe extern "C-unwind" fn waitid(kind: idtype_t, id: id_t, info: *mut sigi
         let result =
             by_present_id(known, |present| real(kind, if known == 0 { id } else { present as id_t }, info, options));
         if result == 0 && !info.is_null() {
+            shutdown::note_end_in(&*info);
             info.byte_add(SENDER_OFFSET).cast::<pid_t>().write(ids::known((*info).si_pid()));
         }
         result

@@ -28,6 +28,17 @@ pub fn stop_request_count() -> u32 {
     COUNT.load(Ordering::SeqCst)
 }
 
+/// Takes the signals that have come and are blocked, as under `upwell slurm`. Returns whether there were any.
+pub fn take_blocked() -> bool {
+    let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: all zeros is a valid set, and only that is written to.
+    let take = || unsafe {
+        let mut pending = std::mem::zeroed();
+        libc::sigpending(&mut pending) == 0 && libc::sigtimedwait(&pending, std::ptr::null_mut(), &at_once) > 0
+    };
+    std::iter::repeat_with(take).take_while(|has_taken| *has_taken).count() > 0
+}
+
 extern "C" fn request_stop(_signal: libc::c_int) {
     COUNT.fetch_add(1, Ordering::SeqCst);
     if let Some(stop) = STOP.get() {

@@ -147,7 +147,7 @@ impl Sessions {
         }
     }
 
-    pub fn read_reports(&mut self, blobs: &Blobs, inbox: &mut Inbox) {
+    pub fn read_reports(&mut self, now: Time, blobs: &Blobs, inbox: &mut Inbox) {
         for end in self.consoles.read_reports(inbox) {
             let workers =
                 self.lines.iter().filter_map(|(number, it)| Some((SessionId(number), it.state.worker_pid()?)));
@@ -157,7 +157,7 @@ impl Sessions {
             let Some(session) = death.as_ref().map(|death| death.session).or_else(open) else { continue };
             kill.into_iter().for_each(|kill| inbox.push(Input::KilledForMemory(session, kill)));
             match death {
-                Some(death) => death.report(Some(end.status), blobs, inbox),
+                Some(death) => self.deaths.judge(now, death, Some(end.status), blobs, inbox),
                 None => self.lines.get(session.0).into_iter().for_each(|it| it.state.status = Some(end.status)),
             }
         }
@@ -193,6 +193,7 @@ impl Sessions {
                         Op::Notify { notice: Notice::Measured(measures), .. } => measures.at_ms = unix_ms(),
                         Op::Remark(remark) if matches!(**remark, Remark::OfJob) => self.consoles.note_job(session.pid),
                         Op::Finish(finish) => self.core_claims.handle_end(id, Some(finish)),
+                        Op::Dying => session.has_last_words = true,
                         Op::Withdraw => self.core_claims.handle_end(id, None),
                         _ => {}
                     }
@@ -361,12 +362,12 @@ impl Sessions {
 
     fn end(&mut self, now: Time, id: SessionId, fault: &Fault, blobs: &Blobs, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0) else { return };
-        let Session { role, local, is_dismissed, is_returning, pid, status, engagement, .. } = line.state;
+        let Session { role, local, is_dismissed, is_returning, pid, status, engagement, has_last_words, .. } = line.state;
         // A socket that is closed with something in it is reset.
         let is_plain_end =
             matches!(fault, Fault::Link(upwell_link::Error::Io(it)) if it.kind() == io::ErrorKind::UnexpectedEof);
         let left_replies_unread = !is_plain_end || line.connection.wants_write();
-        let death = Death { session: id, left_replies_unread, exit_record: line.state.exit_record.take() };
+        let death = Death { session: id, has_last_words, left_replies_unread, exit_record: line.state.exit_record.take() };
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
@@ -378,7 +379,7 @@ impl Sessions {
             Role::Worker if status.is_none() && engagement != Engagement::Idle => {
                 self.deaths.await_status(now, pid, death)
             }
-            Role::Worker => death.report(status, blobs, inbox),
+            Role::Worker => self.deaths.judge(now, death, status, blobs, inbox),
             _ => {}
         }
     }

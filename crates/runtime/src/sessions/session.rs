@@ -32,6 +32,8 @@ pub struct Session {
     pub outbox: Outbox,
     /// The node has had it killed, so its death is not its own fault.
     pub is_dismissed: bool,
+    /// It has said that it is ending its own process.
+    pub has_last_words: bool,
     /// Of a worker.
     pub engagement: Engagement,
     /// It is a driver that has come back and has asked nothing yet. If it hangs up, it may only have tired of waiting.

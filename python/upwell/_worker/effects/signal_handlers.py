@@ -8,7 +8,7 @@ import signal
 from types import CodeType, FrameType
 from typing import Any
 
-from upwell._native import Nondeterminism
+from upwell._native import Nondeterminism, Spooler
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 
@@ -46,9 +46,10 @@ def install() -> None:
         code = getattr(getattr(handler := as_given(handler), "func", handler), "__code__", None)
         author = sites.author_of(code.co_filename) if code else None
         is_heard = callable(handler) and handler is not signal.default_int_handler and author is not Author.ENGINE
-        return as_given(
-            real_set(signalnum, _Heard(handler, author) if is_heard and not _does_nothing(code) else handler)
-        )
+        earlier = real_set(signalnum, _Heard(handler, author) if is_heard and not _does_nothing(code) else handler)
+        if callable(handler):
+            Spooler.note_handler(signalnum)
+        return as_given(earlier)
 
     def pause() -> None:
         """Even an empty handler ends it."""

@@ -59,6 +59,7 @@ def install() -> None:
             TaskContext.say_last_words()
         elif number:
             Recorder.note_unrecorded()
+            TaskContext.explain_end_of(group)
         real_kill_group(group, number)
 
     @functools.wraps(real_kill_thread)

@@ -194,6 +194,10 @@ impl upwell_interpose::Children for Hooks {
         upwell_snapshot::ids::present(known)
     }
 
+    fn note_end(&self, child: i32, status: i32) {
+        upwell_client::shutdown::note_end_of(child, status);
+    }
+
     fn begin(&self) {
         enrol(COMMAND.get());
         // SAFETY: this new process has no further use for its copy.
