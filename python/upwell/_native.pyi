@@ -1568,6 +1568,9 @@ class Caller:
     def lack_of_room(self, size_bytes: int) -> str | None:
         """Why the thread's step is not to use an input of this size, if it is not. It may wait for room first."""
 
+    def is_next_in_history(self, template: Template, args: Outgoing) -> bool:
+        """Whether the thread is replaying, and made this submission next of those to the same callee."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""

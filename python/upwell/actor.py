@@ -29,7 +29,7 @@ from upwell._core.submission import Remote, pack
 from upwell._core.weak import WeakRef, strong
 from upwell._native import ObjectRef, Recorder
 from upwell._remote import extras, option_parsing, placement
-from upwell._remote.interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
+from upwell._remote.interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, as_in_0_2, decode
 from upwell._remote.method import ActorMethod as ActorMethod
 from upwell._remote.method import LimitedMethod, PendingCalls
 from upwell.exceptions import ActorAlreadyExistsError
@@ -107,31 +107,40 @@ class ActorClass(Remote, Generic[_Instance]):
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = extras.concurrency_of(options, decode(self._interface).is_async)
         placed = placement.place_actor(self.__name__, options, attachment)
-        interface = decode(self._interface).encode_for(options, concurrency, bool(name or placed.resources))
-        listing = pickle.dumps((interface, deterministic, is_detached))
         if _actor_launch_hook:
             placement.tell_launch_hook(_actor_launch_hook, self._code.target, placed)
         on_divergence = options.get("on_divergence", attachment.program.on_divergence)
-        template = process.engine.Template.actor(
-            self.__name__,
-            self._code.ref(placed.attachment),
-            self._code.fingerprint_in(placed.attachment),
-            placed.resources,
-            placed.constraints,
-            environments.tenant_of(placed.attachment.program),
-            extras.crashes_in_a_row(options),
-            on_divergence,
-            deterministic,
-            (names.key(names.ACTOR, name, options.get("namespace")), listing) if name else None,
-            is_detached,
-        )
-        template = extras.for_actor(template, options, self._code.target, concurrency)
-        checkpoint = options.get("checkpoint") or "auto"
-        settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
-        settings = settings._replace(
-            keeps_no_history=extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
-        )
-        actor, claim = attachment.session.submit(template, *pack(self.__name__, (settings, *args), kwargs))
+
+        def describe(of_class: Interface) -> tuple[bytes, Any, tuple[Any, list[ObjectRef[Any]]]]:
+            interface = of_class.encode_for(options, concurrency, bool(name or placed.resources))
+            listing = pickle.dumps((interface, deterministic, is_detached))
+            template = process.engine.Template.actor(
+                self.__name__,
+                self._code.ref(placed.attachment),
+                self._code.fingerprint_in(placed.attachment),
+                placed.resources,
+                placed.constraints,
+                environments.tenant_of(placed.attachment.program),
+                extras.crashes_in_a_row(options),
+                on_divergence,
+                deterministic,
+                (names.key(names.ACTOR, name, options.get("namespace")), listing) if name else None,
+                is_detached,
+            )
+            template = extras.for_actor(template, options, self._code.target, concurrency)
+            checkpoint = options.get("checkpoint") or "auto"
+            settings = ActorSettings(interface, deterministic, name, checkpoint, concurrency, "max_restarts" in options)
+            settings = settings._replace(
+                keeps_no_history=extras.keeps_no_history(options), must_be_exact=on_divergence == "fail"
+            )
+            return interface, template, pack(self.__name__, (settings, *args), kwargs)
+
+        interface, template, call = describe(decode(self._interface))
+        if process.is_worker and (former := as_in_0_2(self._code.target)):
+            _, former_template, (former_args, _) = as_recorded = describe(former)
+            if process.engine.Caller(attachment.session).is_next_in_history(former_template, former_args):
+                interface, template, call = as_recorded
+        actor, claim = attachment.session.submit(template, *call)
         if claim is not None and not names.is_won(claim):
             raise ActorAlreadyExistsError(
                 f"The name {name} (namespace={options.get('namespace')}) is already taken. "

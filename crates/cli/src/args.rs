@@ -178,9 +178,9 @@ pub struct Submit {
     /// The job's `runtime_env`, to which the other flags add
     #[arg(long, value_name = "JSON")]
     pub runtime_env_json: Option<String>,
-    /// How long the job's actors may stay busy once its script has ended, or `inf`
-    #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = linger_s)]
-    pub linger_s: f64,
+    /// How long the job's actors may stay busy once its script has ended, or `inf` [default: --retention-s]
+    #[arg(long, value_name = "SECONDS", value_parser = linger_s)]
+    pub linger_s: Option<f64>,
     // Gains a run that outlasts a bug. Off because a job that nobody watches would then keep its cores, where it might
     // have failed and made way. Turn it on for a long run. See journal/mending.md.
     /// Wait for `upwell resume`, with the actors alive, at an error that the job's code does not catch

@@ -68,7 +68,10 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
         refuse_if_taken(name, target)?;
     }
     let working_dir = working_dir.as_ref().map(|folder| folder.as_os_str().as_bytes());
-    let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
+    let linger_ms = match linger_s {
+        Some(seconds) => seconds.is_finite().then_some((seconds * 1e3) as u64),
+        None => Some(upwell_protocol::jobs::Description::UNTIL_RETENTION),
+    };
     let claim = claim_of(args);
     let scene = claim.is_some().then(|| Ok::<_, Error>(Scene::of(&mut watch::line(target)?)?)).transpose()?;
     let options = json!({

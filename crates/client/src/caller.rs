@@ -5,7 +5,7 @@ use upwell_protocol::{Cancel, ObjectId, TaskId};
 use upwell_session::{self as session, Answer, Question, ReadError, Ticket, Urgency};
 
 use crate::threads::waiters::Want;
-use crate::{Error, Host, Outcome, Recorder, Session, Site};
+use crate::{Error, Host, Outcome, Outgoing, Recorder, Session, Site, Template};
 
 #[derive(Clone, Copy)]
 pub struct Caller<'a>(pub &'a Session);
@@ -29,6 +29,17 @@ impl Caller<'_> {
         let mut state = exchange.open()?;
         let question = Question::new(state.now(), &mut state.session, None, Op::IsCall(task));
         Ok(matches!(exchange.drive(host, state, question)??, Some(Answer::Ready(indices)) if !indices.is_empty()))
+    }
+
+    /// Whether the thread is replaying, and this is the submission that it made next of those to the same callee.
+    pub fn is_next_in_history(self, host: &impl Host, template: &Template, args: &Outgoing) -> Result<bool, Error> {
+        let submitter = &self.0.submitter;
+        let op = Op::IsNextInHistory(template.digest(submitter.digest(host, args), &[]));
+        let mut state = submitter.exchange.open()?;
+        let Some(step) = state.session.replayed_step(submitter.contexts.get()) else { return Ok(false) };
+        let question = Question::new(state.now(), &mut state.session, Some(step), op);
+        let answer = submitter.exchange.drive(host, state, question)??;
+        Ok(matches!(answer, Some(Answer::Ready(indices)) if !indices.is_empty()))
     }
 
     /// Why the thread's step is not to use an input of this size, if it is not. See [`Op::MayRecord`].

@@ -24,8 +24,8 @@ use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
 use crate::worker::affinity::Affinity;
 use crate::worker::footprint::Footprint;
-use crate::worker::{lead, shutdown};
 use crate::worker::pool::Pool;
+use crate::worker::{lead, shutdown};
 
 /// The submissions of a burst share writes, within these two limits.
 const COALESCE_DELAY: Duration = Duration::from_micros(200);

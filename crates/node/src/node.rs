@@ -214,7 +214,9 @@ impl Node {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
                 self.shards.handle_closed(now, &mut self.commons, session, true, last_result.map(|it| *it));
             }
-            Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good, None),
+            Input::Closed { session, for_good } => {
+                self.shards.handle_closed(now, &mut self.commons, session, for_good, None)
+            }
         }
     }
 

@@ -130,6 +130,11 @@ pub struct Description {
     pub linger_ms: Option<u64>,
 }
 
+impl Description {
+    /// As `linger_ms`, it stands for the cluster's retention period.
+    pub const UNTIL_RETENTION: u64 = u64::MAX;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stream {
     Stdout,
@@ -207,6 +212,8 @@ pub enum JobQuery {
     HasUnended,
     /// By a `Vec` of [`Request`]s, no two alike.
     Requests,
+    /// By a `bool`: whether a job has ended a while ago, and may still have actors.
+    HasLingering,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -301,6 +301,9 @@ pub enum Op {
         object: ObjectId,
         digest: Digest,
     },
+    /// Answered by a [`Reply::Ready`], which is empty unless a submission with this digest is the next of its callee
+    /// that a replay has to repeat.
+    IsNextInHistory(Digest),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -448,6 +451,7 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::IsNextInHistory(_)
             | Op::FindReference { .. }
             | Op::KeepGpus(_)
             | Op::MayRecord(_)

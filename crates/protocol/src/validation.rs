@@ -46,6 +46,7 @@ impl Request {
                 | Op::Append(_)
                 | Op::Synced(_)
                 | Op::Hinted { .. }
+                | Op::IsNextInHistory(_)
         );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_shutdown_hook(), Invalid::ForeignId(id));

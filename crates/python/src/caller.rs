@@ -5,7 +5,7 @@ use upwell_client as client;
 use upwell_protocol::{Cancel, TaskId};
 use upwell_recorder::host::OrRaise;
 
-use crate::{batch, payload, refs::ObjectRef, session::Session};
+use crate::{batch, payload, refs::ObjectRef, session::Session, template::Template};
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Caller(Py<Session>);
@@ -35,6 +35,11 @@ impl Caller {
 
     fn is_call(&self, py: Python, object: &ObjectRef) -> PyResult<bool> {
         self.client().is_call(&self.0.get().host(py), self.task_of(object)?).or_raise()
+    }
+
+    fn is_next_in_history(&self, template: &Template, args: &Bound<PyAny>) -> PyResult<bool> {
+        let (host, args) = (self.0.get().host(args.py()), payload::source(&self.0.get().client, args)?);
+        self.client().is_next_in_history(&host, &template.0, &args.outgoing()).or_raise()
     }
 
     fn lack_of_room(&self, py: Python, size_bytes: u64) -> PyResult<Option<String>> {

@@ -187,6 +187,11 @@ impl<I: RecordedInputs> Session<I> {
         self.work.recorded_step(context.step).map(|step| step.id)
     }
 
+    /// The step whose history the thread's submissions are repeating, if they are.
+    pub fn replayed_step(&self, context: Context) -> Option<TaskId> {
+        self.work.speaker(context).filter(|(step, _)| step.replaying).map(|(step, _)| step.id)
+    }
+
     /// The step of whose replay the thread may report, which may be the one that started it.
     pub fn reports_on(&self, context: Context) -> Option<TaskId> {
         self.work.speaker(context).map(|(step, _)| step).or(self.work.background()).map(|step| step.id)

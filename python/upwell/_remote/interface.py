@@ -38,6 +38,8 @@ BUILT_IN_METHODS: dict[str, Callable[..., Any]] = {
 
 _LATER_METHODS = {"_QueueActor": ("get", "put", "empty", "full")}
 """What our own actors have gained since their first release. A replay compares interfaces, so these are left out."""
+_LATER_THAN_0_2 = {"_QueueActor": ("empty", "full")}
+"""That release had no such list, so its histories have the others."""
 
 
 def method_of(instance: Any, cls: type, name: str) -> Any:
@@ -79,9 +81,9 @@ class Interface(NamedTuple):
     """What the options of one actor say about all of its calls."""
 
     @staticmethod
-    def of(cls: type) -> Interface:
+    def of(cls: type, left_out: dict[str, Any] = _LATER_METHODS) -> Interface:
         methods: dict[str, tuple[Parameters, Options, bool]] = {}
-        later = _LATER_METHODS.get(cls.__name__, ()) if cls.__module__.startswith("upwell.") else ()
+        later = left_out.get(cls.__name__, ()) if cls.__module__.startswith("upwell.") else ()
         members = [it for it in inspect.getmembers(cls, _is_method) if it[0] not in later]
         for name, member in members:
             takes_self = not inspect.ismethod(member) and not isinstance(
@@ -101,6 +103,12 @@ class Interface(NamedTuple):
         own |= {"groups": list(concurrency.limits)} if concurrency else {}
         own |= {"is_scarce": True} if is_scarce else {}
         return pickle.dumps((*pickle.loads(self.encoded)[:-1], own)) if own else self.encoded
+
+
+def as_in_0_2(cls: type) -> Interface | None:
+    """The interface that 0.2.0 recorded for one of our own actors, if that was another."""
+    is_ours = cls.__name__ in _LATER_THAN_0_2 and cls.__module__.startswith("upwell.")
+    return Interface.of(cls, _LATER_THAN_0_2) if is_ours else None
 
 
 def _is_method(member: object) -> bool:

@@ -22,6 +22,8 @@ const POLL_GAP: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// What a job's last tasks have printed comes from other shards.
 const LAST_WORDS: Duration = Duration::from_secs(1);
+/// A job's actors may go on for as long as results are kept, which is too long to follow them.
+const BUSY_ACTORS: Duration = Duration::from_secs(10);
 /// A line of the script's is shown unfinished once it is this long.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
@@ -74,7 +76,10 @@ pub fn read(
         heard_at = Instant::now();
         let (latest, has_caught_up, is_all) = (batch.job.clone(), batch.has_caught_up, batch.is_all);
         may_go_on |= latest.may_have_actors;
-        let linger = latest.description.linger_ms.filter(|_| latest.may_have_actors).map(Duration::from_millis);
+        let linger = latest.description.linger_ms.filter(|_| latest.may_have_actors).map(|it| match it {
+            upwell_protocol::jobs::Description::UNTIL_RETENTION => BUSY_ACTORS,
+            linger_ms => Duration::from_millis(linger_ms),
+        });
         let patience = if may_go_on { LAST_WORDS + linger.unwrap_or_default() } else { Duration::ZERO };
         let is_over = latest.ending.is_some() && ended_at.get_or_insert(heard_at).elapsed() >= patience;
         if !take(batch) || (has_caught_up && (!follow || (is_over && is_all))) {

@@ -25,6 +25,7 @@ pub(crate) fn answer<'a>(now: Time, shards: impl Iterator<Item = &'a Shard>, que
         JobQuery::Output { driver, from } => codec::encode(&shards.iter().find_map(|shard| page(shard, driver, from))),
         JobQuery::HasWaiting => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_waiting())),
         JobQuery::HasUnended => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_unended())),
+        JobQuery::HasLingering => codec::encode(&shards.iter().any(|it| it.lingering.has_any(now, &it.shard_log))),
         JobQuery::Requests => {
             let mut requests = Vec::new();
             for shard in shards {

@@ -114,7 +114,7 @@ impl Shard {
         planner.restarts.begin(cx.now, cx.view, first.epoch);
         Shard {
             termination_check: TerminationCheck::recover(cx.now, &shard_log),
-            lingering: Lingering::recover(cx.now, &shard_log),
+            lingering: Lingering::recover(cx, &shard_log),
             planner,
             executor: Executor::new(resources.unwrap_or_default()),
             shard_log,
@@ -320,8 +320,12 @@ impl Shard {
             Effect::RoomDeclined(group) => self.suspension.handle_declined(group),
             Effect::Displacement(group, step) => self.handle_displacement(cx, group, step),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
-            Effect::Departed(driver) => self.termination_check.begin(cx.now, driver),
-            Effect::JobEnded(driver) => self.lingering.handle_end(cx.now, shard_log, driver),
+            Effect::Departed(driver) => {
+                self.termination_check.begin(cx.now, driver);
+                // A task that a job has left may be the first to make an actor.
+                self.lingering.handle_end(cx, shard_log, driver)
+            }
+            Effect::JobEnded(driver) => self.lingering.handle_end(cx, shard_log, driver),
             Effect::Polled(driver, poll) => {
                 self.suspension.handle_poll(shard_log, driver);
                 TerminationCheck::answer(cx, shard_log, driver, poll)
@@ -756,7 +760,6 @@ impl Shard {
         self.callers.session_of(blob.task.caller).is_some()
     }
 
-    /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
     pub fn stop_program(&mut self, cx: &mut Context, driver: CallerId) {
         if !self.shard_log.tables().stops().contains(driver) {
             self.shard_log.commit(cx, Record::Stop(driver));
@@ -793,6 +796,7 @@ impl Shard {
         if self.interruptions.is_any_closing() { SHUTDOWN_HOOK_TIMEOUT } else { Duration::default() }
     }
 
+    /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
     pub fn is_drained(&self) -> bool {
         self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.shard_log)) && !self.interruptions.is_any_closing()
     }

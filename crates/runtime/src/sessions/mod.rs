@@ -362,12 +362,14 @@ impl Sessions {
 
     fn end(&mut self, now: Time, id: SessionId, fault: &Fault, blobs: &Blobs, inbox: &mut Inbox) {
         let Some(line) = self.lines.get(id.0) else { return };
-        let Session { role, local, is_dismissed, is_returning, pid, status, engagement, has_last_words, .. } = line.state;
+        let Session { role, local, is_dismissed, is_returning, pid, status, engagement, has_last_words, .. } =
+            line.state;
         // A socket that is closed with something in it is reset.
         let is_plain_end =
             matches!(fault, Fault::Link(upwell_link::Error::Io(it)) if it.kind() == io::ErrorKind::UnexpectedEof);
         let left_replies_unread = !is_plain_end || line.connection.wants_write();
-        let death = Death { session: id, has_last_words, left_replies_unread, exit_record: line.state.exit_record.take() };
+        let death =
+            Death { session: id, has_last_words, left_replies_unread, exit_record: line.state.exit_record.take() };
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {

@@ -86,8 +86,8 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
             let (driver, class, death) = (state.spec.driver, state.spec.label.clone(), state.died("its job has ended"));
             if work_item.indices().rev().any(|index| work_item.is_open(index)) {
                 let text = format!(
-                    "The actor {class} was still busy after the script had ended, and has been ended. To let its \
-                     calls finish, get their results in the script, or submit it with a longer --linger-s."
+                    "The actor {class} was still busy long after the script had ended, and has been ended. To let \
+                     its calls finish, get their results in the script, or submit it with a longer --linger-s."
                 );
                 d.send(driver.shard, ShardMessage::Warn(driver, Warning { key: format!("expelled:{class}"), text }));
             }

@@ -18,6 +18,7 @@ use super::{Effect, Tables, orphan_sets};
 const MAX_JOB_BYTES: usize = 16 << 20;
 const MAX_ALL_BYTES: usize = 64 << 20;
 const MAX_ENDED_JOBS: usize = 1000;
+const LINGERS_SINCE: u32 = 39;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Jobs {
@@ -75,7 +76,11 @@ impl Jobs {
     }
 
     pub(super) fn note_closing(&mut self, driver: CallerId) {
-        self.by_driver.entry(driver).and_modify(|job| job.output.forget_keys());
+        let Some(job) = self.by_driver.get_mut(&driver) else { return };
+        job.output.forget_keys();
+        if job.has_ended() {
+            self.parked.remove(&driver);
+        }
     }
 
     pub(super) fn note_warning(&mut self, lsn: Lsn, driver: CallerId, text: &str) {
@@ -88,6 +93,7 @@ impl Jobs {
     fn remove(&mut self, driver: CallerId) {
         let size_bytes = self.by_driver.remove(&driver).map_or(0, |job| job.output.size_bytes());
         self.output_bytes -= size_bytes;
+        self.parked.remove(&driver);
     }
 
     /// Changes a job's output, and keeps to the limits.
@@ -121,14 +127,19 @@ impl Jobs {
             }
         });
     }
+}
 
-    fn drop_oldest(&mut self) {
-        let ended = self.by_driver.iter().filter_map(|(driver, job)| Some((job.ending.as_ref()?.at_ms, *driver)));
-        if ended.clone().count() > MAX_ENDED_JOBS
-            && let Some((_, oldest)) = ended.min()
-        {
-            self.remove(oldest);
-        }
+/// Whether an ended job's actors may still be at work.
+fn may_linger(tables: &Tables, driver: CallerId) -> bool {
+    tables.format >= LINGERS_SINCE && orphan_sets::has_wards(tables, driver)
+}
+
+fn drop_oldest(tables: &mut Tables) {
+    let ended = tables.jobs.by_driver.iter().filter_map(|(driver, job)| Some((job.ending.as_ref()?.at_ms, *driver)));
+    if ended.clone().count() > MAX_ENDED_JOBS
+        && let Some((_, oldest)) = ended.filter(|(_, driver)| !may_linger(tables, *driver)).min()
+    {
+        tables.jobs.remove(oldest);
     }
 }
 
@@ -158,7 +169,8 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
         is_stopped: job.is_stopped,
         pause: tables.sources.pause_of(driver).filter(|_| ending.is_none()).map(str::to_owned),
         ending,
-        turn: job.turn.clone(),
+        // One that was parked as it ended has gone on.
+        turn: job.turn.clone().filter(|it| !it.standing.is_parked() || tables.jobs.parked.contains(&driver)),
         may_have_actors: orphan_sets::has_wards(tables, driver),
     })
 }
@@ -192,7 +204,13 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
             jobs.write(driver, |job| job.output.end_script(lsn));
         }
         JobNews::Stopped => job.is_stopped |= !job.has_ended(),
-        JobNews::Deleted if job.has_ended() => jobs.remove(driver),
+        JobNews::Deleted if job.has_ended() => {
+            jobs.remove(driver);
+            if may_linger(d.tables, driver) {
+                d.tables.deleted_jobs.insert(driver);
+                d.effects.push(Effect::JobEnded(driver));
+            }
+        }
         JobNews::Deleted => {}
         JobNews::Queued { ticket, value, claim } => {
             if job.turn.is_none() && ticket.task.caller == driver && !d.tables.objects.contains(ticket) {
@@ -206,9 +224,17 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
 }
 
 fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
-    let jobs = &mut d.tables.jobs;
-    let Some(job) = jobs.by_driver.get_mut(&driver).filter(|job| !job.has_ended()) else { return };
-    let text = match (job.turn.as_ref().map_or(Standing::Running, |turn| turn.standing), standing) {
+    let (may_linger, jobs) = (may_linger(d.tables, driver), &mut d.tables.jobs);
+    let Some(job) = jobs.by_driver.get_mut(&driver).filter(|job| !job.has_ended() || may_linger) else { return };
+    let former = match job.has_ended() {
+        true if jobs.parked.contains(&driver) => Standing::Parked,
+        true => Standing::Running,
+        false => job.turn.as_ref().map_or(Standing::Running, |turn| turn.standing),
+    };
+    let text = match (former, standing) {
+        (Standing::Running, Standing::Parked) if job.has_ended() => {
+            Some("the job's actors are still busy, and are being parked while other work wants their room\n")
+        }
         (Standing::Queued, Standing::Running) => None,
         (Standing::Running, Standing::Parked) => Some("the job is being parked, to make room for a more urgent one\n"),
         (Standing::Running, Standing::Yielded { .. }) => {
@@ -275,8 +301,8 @@ pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
         (job.ending, job.ended_at) = (Some(Ending { at_ms: job.heard_ms, exit: None, failure }), d.lsn);
         job.output.end_script(d.lsn);
     });
-    jobs.drop_oldest();
     objects.release_all([result]);
+    drop_oldest(d.tables);
     end_wait(d, driver, false);
     d.tables.sources.note_end(driver);
     d.effects.push(Effect::JobEnded(driver));

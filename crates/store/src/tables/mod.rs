@@ -55,7 +55,7 @@ mod work_items;
 
 use std::hash::Hash;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use abandonment::Reach;
 pub use absences::Absences;
@@ -129,6 +129,9 @@ pub struct Tables {
     jobs: jobs::Jobs,
     #[serde(with = "upwell_protocol::codec::appended")]
     metrics: metrics::Metrics,
+    /// Those that may still have actors.
+    #[serde(with = "upwell_protocol::codec::appended")]
+    deleted_jobs: BTreeSet<CallerId>,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -219,6 +222,7 @@ impl Tables {
             appends: appends::Appends::default(),
             jobs: jobs::Jobs::default(),
             metrics: metrics::Metrics::default(),
+            deleted_jobs: BTreeSet::new(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }
@@ -269,6 +273,10 @@ impl Tables {
 
     pub fn jobs(&self) -> &jobs::Jobs {
         &self.jobs
+    }
+
+    pub fn deleted_jobs(&self) -> &BTreeSet<CallerId> {
+        &self.deleted_jobs
     }
 
     pub fn metrics(&self) -> &metrics::Metrics {

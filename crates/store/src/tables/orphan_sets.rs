@@ -261,6 +261,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             let made = made.remove(&driver);
             end_all(d, made, &ActorMessage::Orphan);
             d.tables.jobs.note_closing(driver);
+            d.tables.deleted_jobs.remove(&driver);
             d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
             (shards, word)
         }

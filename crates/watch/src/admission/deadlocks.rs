@@ -19,7 +19,8 @@ pub(super) struct Site {
 impl Scene {
     /// The jobs to park, so that the most senior program that can be helped goes on.
     pub(super) fn break_deadlock(&self, requests: &[Request]) -> Vec<(CallerId, Standing)> {
-        let requests = Vec::from_iter(requests.iter().filter(|it| !self.is_waiting(it.driver)));
+        let requests =
+            Vec::from_iter(requests.iter().filter(|it| !self.is_waiting(it.driver) && !self.is_lingering(it.driver)));
         // Each that can have all it asks for will end, and leave the others more.
         let mut stuck = BTreeSet::from_iter(requests.iter().map(|it| it.driver));
         while let still = BTreeSet::from_iter(requests.iter().filter(|it| !self.fits(it, &stuck)).map(|it| it.driver))
@@ -63,7 +64,11 @@ impl Scene {
     }
 
     /// Beside what is detached, and what these programs and the asker hold.
-    fn fits(&self, Request { driver, bundles, is_spread, node }: &Request, holders: &BTreeSet<CallerId>) -> bool {
+    pub(super) fn fits(
+        &self,
+        Request { driver, bundles, is_spread, node }: &Request,
+        holders: &BTreeSet<CallerId>,
+    ) -> bool {
         let room_on = |site: &Site| {
             let mut room = site.info.resources.clone();
             let stays = |holder: &Option<CallerId>| holder.is_none_or(|it| it == *driver || holders.contains(&it));

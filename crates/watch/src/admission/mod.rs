@@ -3,6 +3,7 @@
 //! It keeps no state. A plan follows from what the shards list, and is carried out by telling them.
 
 mod deadlocks;
+mod lingering;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use upwell_protocol::jobs::{Claim, Holding, Holdings, JobQuery, JobReport, Reque
 use upwell_protocol::{CallerId, Command, NodeId, Resources, View};
 
 use self::deadlocks::Site;
+use self::lingering::Lingerer;
 use crate::jobs;
 use crate::line::{self, Error, Line, NODES_PER_S, unix_s};
 
@@ -34,6 +36,8 @@ pub struct Scene {
     sites: Vec<Site>,
     /// Every job that has not ended, with its place in the order of submission.
     unended: BTreeMap<CallerId, usize>,
+    /// Those that have, and may still have actors, in that order.
+    lingerers: Vec<Lingerer>,
     names: BTreeMap<CallerId, String>,
     now_ms: u64,
     /// Every node and shard has answered.
@@ -92,7 +96,11 @@ impl Scene {
         sites.sort_by_key(|site| site.info.peer.node);
         let unended = earliest_first.iter().filter(|job| job.ending.is_none()).map(|job| job.driver).zip(0..).collect();
         let names = earliest_first.iter().map(|job| (job.driver, jobs::name(job).to_owned())).collect();
-        Scene { capacity, claimants, holdings, sites, unended, names, now_ms: (unix_s() * 1e3) as u64, is_whole }
+        let lingerers = earliest_first.iter().filter(|job| job.ending.is_some() && job.may_have_actors);
+        let is_parked = |job: &JobReport| job.turn.as_ref().is_some_and(|turn| turn.standing.is_parked());
+        let lingerers = lingerers.map(|job| Lingerer { driver: job.driver, is_parked: is_parked(job) }).collect();
+        let now_ms = (unix_s() * 1e3) as u64;
+        Scene { capacity, claimants, holdings, sites, unended, lingerers, names, now_ms, is_whole }
     }
 
     /// Why this job waits, as the end of a sentence.
@@ -274,10 +282,15 @@ fn listed(names: impl Iterator<Item = String>) -> String {
 /// Runs beside a node for as long as that does. It asks only that node, unless its shards list a job that has not ended.
 pub fn usher(mut line: Line, socket: &str, node: NodeId) {
     let (is_so, mut suspects) = (|query| line::ask_of_local_jobs(socket, query) == Some(true), Vec::new());
+    let mut yielding = Vec::new();
     for period in 1_u64.. {
         thread::sleep(PERIOD);
         if is_so(JobQuery::HasWaiting) {
             _ = carry_out_plan(&mut line, node);
+        }
+        let earlier = std::mem::take(&mut yielding);
+        if is_so(JobQuery::HasLingering) {
+            yielding = make_lingerers_yield(&mut line, node, &earlier).unwrap_or_default();
         }
         if period.is_multiple_of(DEADLOCK_PERIODS) {
             let earlier = std::mem::take(&mut suspects);
@@ -290,10 +303,7 @@ pub fn usher(mut line: Line, socket: &str, node: NodeId) {
 
 /// Parks those of this node's jobs that were found to be in the way `earlier` too. Returns all that are so now.
 fn end_deadlock(line: &mut Line, node: NodeId, earlier: &[CallerId]) -> Result<Vec<CallerId>, Error> {
-    let (peers, view) = (line.peers(None)?, line.view()?);
-    thread::sleep(PERIOD * (view.living_nodes().count() / NODES_PER_S) as u32);
-    let answers = line.ask_of_jobs::<Vec<Request>>(&peers, &JobQuery::Requests);
-    let requests = Vec::from_iter(answers.into_iter().flat_map(|(_, it)| it));
+    let (view, requests) = (line.view()?, requests(line)?);
     if requests.iter().all(|it| it.driver == requests[0].driver) {
         return Ok(Vec::new());
     }
@@ -305,6 +315,29 @@ fn end_deadlock(line: &mut Line, node: NodeId, earlier: &[CallerId]) -> Result<V
         }
     }
     Ok(changes.into_iter().map(|(job, _)| job).collect())
+}
+
+/// The same for those that have ended, and are to be parked or to go on.
+fn make_lingerers_yield(
+    line: &mut Line,
+    node: NodeId,
+    earlier: &[(CallerId, Standing)],
+) -> Result<Vec<(CallerId, Standing)>, Error> {
+    let (view, requests) = (line.view()?, requests(line)?);
+    let mut changes = Scene::of(line)?.make_lingerers_yield(&requests);
+    changes.retain(|(job, _)| view.primary(job.shard).is_some_and(|peer| peer.node == node));
+    for &(job, standing) in changes.iter().filter(|change| earlier.contains(change)) {
+        set_standing(line, &view, job, standing);
+    }
+    Ok(changes)
+}
+
+/// All that waits for room. A large cluster is asked less often.
+fn requests(line: &mut Line) -> Result<Vec<Request>, Error> {
+    let peers = line.peers(None)?;
+    thread::sleep(PERIOD * (peers.len() / NODES_PER_S) as u32);
+    let answers = line.ask_of_jobs::<Vec<Request>>(&peers, &JobQuery::Requests);
+    Ok(answers.into_iter().flat_map(|(_, it)| it).collect())
 }
 
 fn set_standing(line: &mut Line, view: &View, job: CallerId, standing: Standing) -> bool {
@@ -354,6 +387,7 @@ mod tests {
             holdings: [(None, holding(outsider_cpus))].into(),
             sites: Vec::new(),
             unended: BTreeMap::new(),
+            lingerers: Vec::new(),
             names: BTreeMap::new(),
             now_ms: 0,
             is_whole: true,

@@ -320,7 +320,8 @@ impl Interruptions {
             false
         });
         let retired = || self.retiring.iter().copied().find(|worker| !executor.is_busy(*worker));
-        let overdue = || self.departing.iter().find(|(_, by)| by.is_some_and(|by| by <= cx.now)).map(|(worker, _)| *worker);
+        let overdue =
+            || self.departing.iter().find(|(_, by)| by.is_some_and(|by| by <= cx.now)).map(|(worker, _)| *worker);
         doomed.or(self.silenced.first().copied()).or_else(retired).or_else(overdue)
     }
 

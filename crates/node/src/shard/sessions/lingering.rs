@@ -1,55 +1,89 @@
-//! Ends the actors that are still busy some time after their job's script has ended. Idle ones end by themselves.
+//! Ends the actors that are still busy long after their job's script has ended, or once the job is deleted. Idle ones
+//! end by themselves.
+//!
+//! Their calls are saved, and an endless loop looks like a long one. So until then they go on, but the job is parked
+//! whenever other work wants their room. See the `watch` crate's `admission`.
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{CallerId, Duration, Time};
+use upwell_protocol::jobs::Description;
+use upwell_protocol::{CallerId, Duration, Time, earliest};
 use upwell_store::tables::Record;
 use upwell_store::tables::orphan_sets::{self, Ruling};
 
 use crate::context::Context;
-use crate::shard::log::ShardLog;
+use crate::shard::log::{ShardLog, retention};
 
 /// What is left of the job may have made more.
 const REPEAT_GAP: Duration = Duration::from_secs(8);
+/// Most jobs' actors have gone by then.
+const BRIEF: Duration = Duration::from_secs(3);
 
-/// When each ended job's actors are next to be ended.
 #[derive(Default)]
-pub(crate) struct Lingering(BTreeMap<CallerId, Time>);
+pub(crate) struct Lingering(BTreeMap<CallerId, EndedJob>);
+
+struct EndedJob {
+    ended_at: Time,
+    /// When its actors are next to be ended, if they ever are.
+    due_at: Option<Time>,
+    /// That time does not count.
+    parked_since: Option<Time>,
+}
 
 impl Lingering {
-    pub fn recover(now: Time, shard_log: &ShardLog) -> Self {
+    pub fn recover(cx: &Context, shard_log: &ShardLog) -> Self {
         let (mut lingering, tables) = (Lingering::default(), shard_log.tables());
-        for driver in tables.jobs().drivers().filter(|driver| orphan_sets::has_wards(tables, *driver)) {
-            lingering.handle_end(now, shard_log, driver);
+        let jobs = tables.jobs().drivers().chain(tables.deleted_jobs().iter().copied());
+        for driver in jobs.filter(|driver| orphan_sets::has_wards(tables, *driver)) {
+            lingering.handle_end(cx, shard_log, driver);
         }
         lingering
     }
 
-    pub fn handle_end(&mut self, now: Time, shard_log: &ShardLog, driver: CallerId) {
-        let job = shard_log.tables().jobs().get(driver).filter(|job| job.has_ended());
-        if let Some(linger_ms) = job.and_then(|job| job.description.linger_ms) {
-            self.0.insert(driver, now + Duration::from_millis(linger_ms));
-        }
+    /// Also for its deletion, and for the word that it has actors, which may come later.
+    pub fn handle_end(&mut self, cx: &Context, shard_log: &ShardLog, driver: CallerId) {
+        let linger = match shard_log.tables().jobs().get(driver) {
+            Some(job) if !job.has_ended() => return,
+            Some(job) if job.description.linger_ms == Some(Description::UNTIL_RETENTION) => Some(retention(cx)),
+            Some(job) => job.description.linger_ms.map(Duration::from_millis),
+            None if shard_log.tables().deleted_jobs().contains(&driver) => Some(Duration::ZERO),
+            None => return,
+        };
+        let due_at = linger.map(|linger| cx.now + linger);
+        let job = self.0.entry(driver).or_insert(EndedJob { ended_at: cx.now, due_at, parked_since: None });
+        (job.due_at, job.parked_since) = (earliest([job.due_at, due_at]), None);
+    }
+
+    pub fn has_any(&self, now: Time, shard_log: &ShardLog) -> bool {
+        let has_wards = |driver: &CallerId| orphan_sets::has_wards(shard_log.tables(), *driver);
+        self.0.iter().any(|(driver, job)| now - job.ended_at >= BRIEF && has_wards(driver))
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
-        self.0.retain(|driver, due_at| {
-            if *due_at > cx.now {
+        self.0.retain(|driver, job| {
+            let tables = shard_log.tables();
+            if tables.jobs().parked().contains(driver) {
+                job.parked_since.get_or_insert(cx.now);
                 return true;
             }
-            let tables = shard_log.tables();
-            let is_running = tables.jobs().get(*driver).is_some_and(|job| !job.has_ended());
-            if is_running || !orphan_sets::has_wards(tables, *driver) {
+            if let Some(since) = job.parked_since.take() {
+                job.due_at = job.due_at.map(|at| at + (cx.now - since));
+            }
+            let has_wards = orphan_sets::has_wards(tables, *driver);
+            if job.due_at.is_none_or(|at| at > cx.now) {
+                return has_wards;
+            }
+            if !has_wards || tables.jobs().get(*driver).is_some_and(|job| !job.has_ended()) {
                 return false;
             }
             let shards = cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect();
             shard_log.commit(cx, Record::OrphanSet(*driver, Ruling::Expel(shards)));
-            *due_at = cx.now + REPEAT_GAP;
+            job.due_at = Some(cx.now + REPEAT_GAP);
             true
         });
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.0.values().copied().min()
+        self.0.values().filter(|job| job.parked_since.is_none()).filter_map(|job| job.due_at).min()
     }
 }

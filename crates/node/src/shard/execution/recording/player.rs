@@ -139,7 +139,7 @@ impl Player {
                 let is_choice = count < objects.len() || timeout.is_some() || until_error;
                 self.wait(number, within.filter(|_| is_choice), &objects, count, until_error);
             }
-            Op::AwaitRoom { .. } | Op::IsCall(_) | Op::KeepGpus(_) | Op::MayRecord(_) => {
+            Op::AwaitRoom { .. } | Op::IsCall(_) | Op::IsNextInHistory(_) | Op::KeepGpus(_) | Op::MayRecord(_) => {
                 self.reply(Reply::Ready { number, indices: Vec::new() })
             }
             Op::FindReference { proposed: id, .. } => self.reply(Reply::Identity { number, id, replaying: false }),

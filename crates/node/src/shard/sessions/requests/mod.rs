@@ -206,6 +206,7 @@ impl RequestHandler<'_> {
             Op::ListLatestMembers => self.surveys.describe_latest(cx.now, id),
             Op::KeepGpus(former) => self.keep_gpus(cx, asker, former),
             Op::MayRecord(_) => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
+            Op::IsNextInHistory(digest) => self.tell_if_next_in_history(cx, asker, digest),
             Op::IsCall(task) => self.tell_if_call(cx, asker, task),
 
             Op::Follow(task) => self.executor.workers.follow(id.session, task),

@@ -1,6 +1,7 @@
 //! What a worker says that bears on a replay, its own or a later one.
 
-use upwell_protocol::session::{Op, When};
+use upwell_protocol::Digest;
+use upwell_protocol::session::{Op, Reply, When};
 use upwell_store::tables::{By, WorkItem, is_news};
 
 use super::{Asker, RequestHandler};
@@ -9,6 +10,28 @@ use crate::shard::execution::{judge_background, output_snapshots, unwinding};
 use crate::{Output, Recording};
 
 impl RequestHandler<'_> {
+    pub(super) fn tell_if_next_in_history(
+        &mut self,
+        cx: &mut Context,
+        Asker { id, reader, by }: Asker,
+        digest: Digest,
+    ) {
+        let step = if let By::Step { step, .. } = by { self.shard_log.tables().step(step) } else { None };
+        let is_next = step.is_some_and(|step| {
+            let rest: Vec<_> = match self.executor.attempt(id.session, reader.task) {
+                Some(attempt) => attempt.unrepeated(step).collect(),
+                None => {
+                    let matcher = self.executor.host_on(id.session).and_then(|it| it.background_replayed.as_ref());
+                    matcher.into_iter().flat_map(|it| it.rest()).map(|place| &step.history[place]).collect()
+                }
+            };
+            let Some(place) = rest.iter().position(|event| event.question == digest) else { return false };
+            let kind = |place: usize| (rest[place].input_stream, step.callee_of(rest[place]));
+            (0..place).all(|earlier| kind(earlier) != kind(place))
+        });
+        cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::from_iter(is_next.then_some(0)) });
+    }
+
     pub(super) fn keep_inputs(&mut self, Asker { id, reader, .. }: Asker) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
             let work_item = self.shard_log.tables().work_item(attempt.step.work_item);
