@@ -34,7 +34,7 @@ def main():
     def left():
         return [row["state"] for row in cluster.listed("actors") if "Simulator" in json.dumps(row)]
 
-    assert left()
+    assert left() or not CONTROL  # `delete` ends them at once.
     is_gone = until(lambda: not left(), 70)
     print(f"simulators that are left: {left()}")
     return not is_gone
