@@ -1586,6 +1586,9 @@ class Caller:
     def lack_of_room(self, size_bytes: int) -> str | None:
         """Why the thread's step is not to use an input of this size, if it is not. It may wait for room first."""
 
+    def is_next_in_history(self, template: Template, args: Outgoing) -> bool:
+        """Whether the thread is replaying, and made this submission next of those to the same callee."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""
@@ -1782,6 +1785,9 @@ class TaskContext:
     @staticmethod
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
+    @staticmethod
+    def explain_end_of(group: int) -> None:
+        """The process is about to signal this group, so its leader's end is no sign of a shutdown."""
     @staticmethod
     def set_outside_history(is_outside: bool) -> None:
         """While it is, a crash is not blamed on what the step has read."""

@@ -70,7 +70,10 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
         refuse_if_taken(name, target)?;
     }
     let working_dir = working_dir.as_ref().map(|folder| folder.as_os_str().as_bytes());
-    let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
+    let linger_ms = match linger_s {
+        Some(seconds) => seconds.is_finite().then_some((seconds * 1e3) as u64),
+        None => Some(upwell_protocol::jobs::Description::UNTIL_RETENTION),
+    };
     let runtime_env = match args.runtime_env_json.as_deref() {
         Some("-") => Some(io::read_to_string(io::stdin()).at("standard input".as_ref())?),
         given => given.map(str::to_owned),

@@ -302,6 +302,9 @@ pub enum Op {
         object: ObjectId,
         digest: Digest,
     },
+    /// Answered by a [`Reply::Ready`], which is empty unless a submission with this digest is the next of its callee
+    /// that a replay has to repeat.
+    IsNextInHistory(Digest),
     /// As [`Op::Synced`], of a file that it keeps open.
     SyncedOpen(Receipt),
 }
@@ -397,7 +400,12 @@ impl Op {
                 | Op::Pin(_)
                 | Op::Cancel(_)
                 | Op::Consume { .. }
-        )
+        ) || self.is_kept_notice()
+    }
+
+    /// Whether it is for people to read, and yet enters the log.
+    pub fn is_kept_notice(&self) -> bool {
+        matches!(self, Op::Notify { notice: Notice::Job(_) | Notice::Measured(_), .. } | Op::Warn { .. })
     }
 
     /// Whether this may make a lasting difference that depends on its step's inputs.
@@ -446,6 +454,7 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::IsNextInHistory(_)
             | Op::FindReference { .. }
             | Op::KeepGpus(_)
             | Op::MayRecord(_)

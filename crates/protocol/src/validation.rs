@@ -47,6 +47,7 @@ impl Request {
                 | Op::Synced(_)
                 | Op::SyncedOpen(_)
                 | Op::Hinted { .. }
+                | Op::IsNextInHistory(_)
         );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_shutdown_hook(), Invalid::ForeignId(id));

@@ -114,7 +114,7 @@ impl Shard {
         planner.restarts.begin(cx.now, cx.view, first.epoch);
         Shard {
             termination_check: TerminationCheck::recover(cx.now, &shard_log),
-            lingering: Lingering::recover(cx.now, &shard_log),
+            lingering: Lingering::recover(cx, &shard_log),
             planner,
             executor: Executor::new(resources.unwrap_or_default()),
             shard_log,
@@ -237,6 +237,10 @@ impl Shard {
                         }
                     }
                 }
+                Deferred::Dismissal(worker) => {
+                    self.rounds.stir();
+                    self.interruptions.tell_of_dismissal(cx, worker)
+                }
                 Deferred::Post(to, count) => self.messenger.post(to, count),
                 Deferred::Acknowledge(from, count) => self.messenger.acknowledge(cx.now, from, count),
                 Deferred::DropBlob(blob) => blob_replicator.drop_blob(cx, shard_log, blob),
@@ -283,7 +287,7 @@ impl Shard {
             }
             Effect::Dismissed(actor) => {
                 if let Some(worker) = executor.worker_of(actor) {
-                    self.interruptions.dismiss(cx, worker);
+                    self.interruptions.dismiss(shard_log, worker, shard_log.appended());
                 }
             }
             Effect::Cancelled(step) => {
@@ -316,8 +320,12 @@ impl Shard {
             Effect::RoomDeclined(group) => self.suspension.handle_declined(group),
             Effect::Displacement(group, step) => self.handle_displacement(cx, group, step),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
-            Effect::Departed(driver) => self.termination_check.begin(cx.now, driver),
-            Effect::JobEnded(driver) => self.lingering.handle_end(cx.now, shard_log, driver),
+            Effect::Departed(driver) => {
+                self.termination_check.begin(cx.now, driver);
+                // A task that a job has left may be the first to make an actor.
+                self.lingering.handle_end(cx, shard_log, driver)
+            }
+            Effect::JobEnded(driver) => self.lingering.handle_end(cx, shard_log, driver),
             Effect::Polled(driver, poll) => {
                 self.suspension.handle_poll(shard_log, driver);
                 TerminationCheck::answer(cx, shard_log, driver, poll)
@@ -470,7 +478,7 @@ impl Shard {
             self.poll_claims(cx);
             self.executor.poll(cx, &mut self.shard_log, &mut self.blob_replicator);
             while let Some(worker) = self.executor.worker_pool.poll_retirement(cx.now) {
-                if !self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker) {
+                if !self.interruptions.dismiss_if_closing(&mut self.shard_log, &mut self.executor, worker) {
                     self.session_router().close(cx, worker);
                 }
             }
@@ -759,7 +767,6 @@ impl Shard {
         self.callers.session_of(blob.task.caller).is_some()
     }
 
-    /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
     pub fn stop_program(&mut self, cx: &mut Context, driver: CallerId) {
         if !self.shard_log.tables().stops().contains(driver) {
             self.shard_log.commit(cx, Record::Stop(driver));
@@ -786,9 +793,9 @@ impl Shard {
     }
 
     /// For a node that is about to exit.
-    pub fn close_files(&mut self, cx: &mut Context) {
+    pub fn close_files(&mut self) {
         while let Some(worker) = self.interruptions.next_to_close(&self.executor) {
-            self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker);
+            self.interruptions.dismiss_if_closing(&mut self.shard_log, &mut self.executor, worker);
         }
     }
 
@@ -796,6 +803,7 @@ impl Shard {
         if self.interruptions.is_any_closing() { SHUTDOWN_HOOK_TIMEOUT } else { Duration::default() }
     }
 
+    /// Whether handing the shard over would cost no work. One that came home during the drain has started none.
     pub fn is_drained(&self) -> bool {
         self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.shard_log)) && !self.interruptions.is_any_closing()
     }
