@@ -15,4 +15,5 @@ The large run's images were not kept, so that this damaged them is inferred from
 **Why it was missed.** It needs an actor's call of over a second on a slow node, and then that actor's death. The run on 128 nodes has two such actors, and that on 2,000 has 39.
 Three earlier tries at a test that waited for real reminders passed without the fix.
 
-**Left.** An actor whose only snapshot is damaged waits for ever, unless it has a retained log. Nothing checks a chain's links as it is written.
+**Later.** Each delta of a periodic snapshot is checked against the digest of what it follows, before it is offered to the node. One that does not follow is dropped, so the history stays, and the next begins at the base (`test_a_delta_that_does_not_follow_its_chain_is_not_kept`).
+A restore checks the links of any chain first. No other node would do better, so a broken one falls back on the retained log, or else its work item fails with that reason. No test reaches that failure.

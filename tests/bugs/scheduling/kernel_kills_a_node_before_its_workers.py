@@ -21,7 +21,9 @@ def main():
     connect(form(boxes), boxes[0])
     there = {"resources": {"m2": 1}}
     actors = [Hoarder.options(**there).remote() for _ in range(20)]
-    kept = get(ray.remote(num_cpus=0, **there)(lambda: [ray.put(np.ones(40 * MB, np.uint8)) for _ in range(4)]).remote())
+    kept = get(
+        ray.remote(num_cpus=0, **there)(lambda: [ray.put(np.ones(40 * MB, np.uint8)) for _ in range(4)]).remote()
+    )
     holder = ray.remote(num_cpus=0, **there)(lambda refs: [ray.get(refs), time.sleep(600)]).remote(kept)
     for _ in range(100):
         if answer([it.add.remote() for it in actors], 10) != [None] * len(actors):
