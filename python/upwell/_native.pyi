@@ -60,8 +60,9 @@ def working_folder() -> str:
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
 
-def listing(address: str, things: str) -> str:
-    """As `upwell list --json` has "actors", "tasks" or "jobs". By a node's socket, only that node's work."""
+def listing(address: str, things: str, driver: str | None = None) -> str:
+    """JSON of the `rows` that `upwell list` has of "actors", "tasks" or "jobs", and of the nodes that are `silent` or
+    `crowded`. By a node's socket, only that node's work. With a `driver`, only its own work that is not detached."""
 
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
@@ -1268,6 +1269,14 @@ class Variables:
         """The value that this step is to see. It is recorded if it `is_input`."""
 
     @staticmethod
+    def is_scratch(name: bytes) -> bool:
+        """Whether it is a name such as TMPDIR."""
+
+    @staticmethod
+    def keep_usable(name: bytes, former: bytes, present: bytes) -> bool:
+        """Whether a process can go on with the value that it had. A scratch folder that has gone is made again."""
+
+    @staticmethod
     def settle(name: bytes) -> None:
         """For the rest of this thread's span a lookup skips `look_up`, unless there is a change or `unsettle`."""
 
@@ -1422,8 +1431,17 @@ class Recorder:
         """The same, and returns what `append` would have for the last to this file."""
 
     @staticmethod
-    def note_synced(receipt: bytes) -> None:
-        """The file has been synced since that append, so the log need not keep it."""
+    def note_synced(receipt: bytes, closes: bool) -> None:
+        """The file has been synced since that append, so the log need not keep it. If the worker `closes` the file, so
+        does the node, ahead of its next answer."""
+
+    @staticmethod
+    def await_node() -> None:
+        """Until it has served all that the worker has sent, and that is saved. It needs no output snapshot."""
+
+    @staticmethod
+    def raise_sync_error(descriptor: int) -> None:
+        """If the engine has failed to sync the file, and the program has yet to be told."""
 
     @staticmethod
     def doubt_new_change() -> None:
@@ -1571,6 +1589,9 @@ class Caller:
     def lack_of_room(self, size_bytes: int) -> str | None:
         """Why the thread's step is not to use an input of this size, if it is not. It may wait for room first."""
 
+    def is_next_in_history(self, template: Template, args: Outgoing) -> bool:
+        """Whether the thread is replaying, and made this submission next of those to the same callee."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""
@@ -1659,6 +1680,10 @@ class Capturer:
     @property
     def saves(self) -> bool:
         """Whether the cluster saves anything."""
+
+    @property
+    def dropped_bytes(self) -> int:
+        """Of all the large values that it has read or put, and has no refs to any more."""
 
     @property
     def made(self) -> int:
@@ -1766,6 +1791,9 @@ class TaskContext:
     @staticmethod
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
+    @staticmethod
+    def explain_end_of(group: int) -> None:
+        """The process is about to signal this group, so its leader's end is no sign of a shutdown."""
     @staticmethod
     def set_outside_history(is_outside: bool) -> None:
         """While it is, a crash is not blamed on what the step has read."""
@@ -2065,6 +2093,9 @@ class Written:
     memory_bytes: int
     cpu_s: float
     """Of its writer."""
+
+def links_of(delta: Any) -> list[bytes] | None:
+    """The digest of the image or the delta that it follows, and its own."""
 
 def have_same_needs(one: bytes, other: bytes) -> bool:
     """Whether the same machines would do for both requirements."""

@@ -76,8 +76,8 @@ mod _native {
         heap::find_objects,
         images::{
             ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written, birth_ns, cache_libraries, capture_image,
-            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, replace_signal_handler,
-            restore_image, try_image,
+            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, links_of,
+            replace_signal_handler, restore_image, try_image,
         },
         jobs::JobNotes,
         leftovers::Leftovers,
@@ -142,8 +142,10 @@ mod _native {
     }
 
     #[pyfunction]
-    fn listing(py: Python, address: &str, things: &str) -> PyResult<String> {
-        let rows = py.detach(|| upwell_watch::listing::as_json(&address.parse()?, things));
+    #[pyo3(signature = (address, things, driver=None))]
+    fn listing(py: Python, address: &str, things: &str, driver: Option<&str>) -> PyResult<String> {
+        let driver = driver.map(upwell_recorder::ids::parse_id).transpose()?;
+        let rows = py.detach(|| upwell_watch::listing::as_json(&address.parse()?, things, driver));
         rows.map_err(|error| PyConnectionError::new_err(error.to_string()))
     }
 

@@ -13,7 +13,7 @@ use upwell_watch::jobs::{self, Batch, Reader};
 use upwell_watch::{Line, NODES_PER_S, words};
 
 use super::args::Logs;
-use crate::error::Error;
+use crate::error::{At, Error};
 
 /// For one round, over all nodes.
 const MAX_PRINTS: u32 = 20_000;
@@ -22,6 +22,8 @@ const POLL_GAP: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// What a job's last tasks have printed comes from other shards.
 const LAST_WORDS: Duration = Duration::from_secs(1);
+/// A job's actors may go on for as long as results are kept, which is too long to follow them.
+const BUSY_ACTORS: Duration = Duration::from_secs(10);
 /// A line of the script's is shown unfinished once it is this long.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
@@ -40,13 +42,17 @@ pub fn logs(args: &Logs) -> Result<(), Error> {
         // The mark of a gap, where its lines may have been.
         (Some(_), origin) => *origin == Origin::Engine && entry.at_ms == 0,
     };
-    let mut has_any = false;
+    let (mut has_any, mut written) = (false, Ok(()));
     read(&mut line, &job, args.follow, |Batch { entries, has_caught_up, .. }| {
         let mut wanted = entries.into_iter().filter(is_wanted).inspect(|_| has_any = true);
         let shown = wanted.try_for_each(|entry| screen.add(entry));
-        shown.and_then(|()| if has_caught_up && args.follow { screen.flush() } else { Ok(()) }).is_ok()
+        written = shown.and_then(|()| if has_caught_up && args.follow { screen.flush() } else { Ok(()) });
+        written.is_ok()
     })?;
-    _ = screen.finish();
+    match written.and_then(|()| screen.finish()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        written => written.at("standard output".as_ref())?,
+    }
     if let Some(actor) = actor.filter(|_| !has_any) {
         eprintln!("upwell: no actor of this job with the class, name or ID {actor:?} has printed anything");
     }
@@ -74,7 +80,10 @@ pub fn read(
         heard_at = Instant::now();
         let (latest, has_caught_up, is_all) = (batch.job.clone(), batch.has_caught_up, batch.is_all);
         may_go_on |= latest.may_have_actors;
-        let linger = latest.description.linger_ms.filter(|_| latest.may_have_actors).map(Duration::from_millis);
+        let linger = latest.description.linger_ms.filter(|_| latest.may_have_actors).map(|it| match it {
+            upwell_protocol::jobs::Description::UNTIL_RETENTION => BUSY_ACTORS,
+            linger_ms => Duration::from_millis(linger_ms),
+        });
         let patience = if may_go_on { LAST_WORDS + linger.unwrap_or_default() } else { Duration::ZERO };
         let is_over = latest.ending.is_some() && ended_at.get_or_insert(heard_at).elapsed() >= patience;
         if !take(batch) || (has_caught_up && (!follow || (is_over && is_all))) {

@@ -145,21 +145,24 @@ impl Local {
         if 2 * held > all { (held / 3).min(OVERSUBSCRIBED_TASK_CPU) } else { 0 }
     }
 
-    fn is_held_back(&self, (shape, _, program): &Key, depth: u16) -> bool {
+    fn is_held_back(&self, (shape, _, program): &Key, depth: u32) -> bool {
         shape.class == Class::Task
             && self.blocked.holds_back(depth)
             && self.shares.of(*program).is_some_and(|share| share.blocked >= FEW_BLOCKED)
     }
 
     /// Of the work items that are at least so deep.
-    pub(super) fn choose(&mut self, now: Time, least_depth: u16) -> Option<Choice> {
+    pub(super) fn choose(&mut self, now: Time, least_depth: u32) -> Option<Choice> {
         self.pace.poll(now);
         self.blocked.poll(now);
+        self.recoveries.poll(now, self.is_machine_missing);
+        self.load.strain.is_cramped = self.recoveries.is_cramped();
         self.retry_at.take_if(|at| *at <= now);
         let are_enough_starting = self.unstaffed >= MAX_UNSTAFFED || self.pace.is_full();
         let may_start = |(key, queue): &(&Key, &Queue)| {
             self.has_room_for(key, queue)
                 && !(are_enough_starting && is_coreless(&key.0))
+                && (key.0.class != Class::DisplacedActor || self.recoveries.may_start())
                 && queue.depth_at(End::Deepest) >= least_depth
         };
         let mut startable = self.queues.iter().filter(may_start).peekable();

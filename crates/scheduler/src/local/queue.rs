@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{CallerId, Duration, Shape, SpillBatch, TaskId, Time};
+use upwell_protocol::{CallerId, Duration, Resources, Shape, SpillBatch, TaskId, Time};
 
 use super::level::{Function, Level};
 use crate::RunTime;
@@ -18,7 +18,7 @@ const LONGEST_TIME_SLICE: Duration = Duration::from_millis(10);
 /// on the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
-    levels: BTreeMap<u16, Level>,
+    levels: BTreeMap<u32, Level>,
     pub len: u32,
     /// About how long each of the latest work items will run.
     pub run_time: Duration,
@@ -33,8 +33,10 @@ pub(super) struct Queue {
     /// The latest work item is another node's spillback. Nodes that evened out such queues would all pick the same
     /// short one.
     pub has_forwarded_tasks: bool,
-    /// Some have asked for less than its shape says: see [`super::rounding`].
-    pub is_rounded: bool,
+    /// The least that any has asked for, if that is less than its shape says: see [`super::rounding`].
+    pub least: Option<Resources>,
+    /// What each of those has asked for.
+    pub asked: BTreeMap<TaskId, Resources>,
 }
 
 /// A work item that is to wait for a node's resources.
@@ -44,7 +46,7 @@ pub struct Arrival {
     pub program: CallerId,
     pub shape: Shape,
     pub function: Function,
-    pub depth: u16,
+    pub depth: u32,
     pub run_time: RunTime,
     /// Of its large arguments, if it has waited here for them.
     pub fetched_bytes: u64,
@@ -68,7 +70,7 @@ impl Queue {
     }
 
     /// Where one more work item is to be put.
-    pub fn admit(&mut self, depth: u16) -> &mut Level {
+    pub fn admit(&mut self, depth: u32) -> &mut Level {
         self.len += 1;
         self.levels.entry(depth).or_default()
     }
@@ -160,7 +162,7 @@ impl Queue {
         self.levels.values().next().expect("an empty queue is removed").oldest().1
     }
 
-    pub fn depth_at(&self, end: End) -> u16 {
+    pub fn depth_at(&self, end: End) -> u32 {
         let level = match end {
             End::Shallowest => self.levels.first_key_value(),
             End::Oldest => self.levels.iter().min_by_key(|(_, level)| level.oldest().0),

@@ -33,17 +33,18 @@ pub struct WorkItem {
     /// for.
     pub(super) barriers: BTreeMap<ActorId, ObjectId>,
     /// How many work items lie between this one and a driver.
-    pub depth: u16,
+    pub depth: u32,
     /// It is a detached actor, or descends from one or from another program's actor, so it is not stopped with its
     /// program.
     pub is_detached: bool,
+    /// Since it last left a node that was dead or draining.
     pub moves: u8,
     /// Like `moves`, but never reset, so that an owner can tell which news of the work item is the latest.
     pub(super) hops: u32,
     /// How often its owner had been taken over when it was made.
     pub(super) takeovers_at_birth: u32,
     pub last_move: Option<MoveReason>,
-    /// How often its worker has died since it last finished a step.
+    /// How often its worker has died since it last got any further.
     pub(super) crashes: u32,
     pub(super) is_suspect: bool,
     #[serde(with = "super::extension::stored")]
@@ -133,7 +134,7 @@ pub enum Answer {
 }
 
 impl WorkItem {
-    pub(super) fn new(spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) -> Self {
+    pub(super) fn new(spec: Arc<Spec>, depth: u32, is_detached: bool, rests_on: Lsn) -> Self {
         let actor = matches!(spec.kind, Kind::Actor(..)).then(|| Box::new(Actor::new(&spec)));
         let steps = VecDeque::from([Step::new(spec, rests_on)]);
         let barriers = BTreeMap::new();
@@ -183,6 +184,15 @@ impl WorkItem {
         match index {
             StepId::BACKGROUND => self.background().map(|background| &background.step),
             _ => self.steps.get(index.checked_sub(self.cut)? as usize),
+        }
+    }
+
+    /// That of the step which has this ID.
+    pub(super) fn index_of(&mut self, task: TaskId) -> Option<u64> {
+        let (indices, id_at) = (self.indices(), |index| self.steps[(index - self.cut) as usize].spec.id);
+        match &mut self.actor {
+            Some(actor) => actor.places.find(task, indices, id_at),
+            None => indices.into_iter().find(|index| id_at(*index) == task),
         }
     }
 
@@ -384,6 +394,7 @@ impl WorkItem {
         self.steps.retain(|step| step.progress == Progress::Open);
         self.steps.push_front(Step::new(constructor.expect("such an actor keeps its constructor"), lsn));
         self.cut = 0;
+        self.actor.iter_mut().for_each(|actor| actor.places = Default::default());
         if let Some(extension) = &mut self.extension {
             extension.renumber(&open);
         }
@@ -454,6 +465,7 @@ impl WorkItem {
         self.hops += 1;
         (self.moves, self.last_move) = match reason {
             MoveReason::Rescue => (0, None),
+            MoveReason::Evacuation => (1, Some(MoveReason::Spillback)),
             _ => (self.moves.saturating_add(1), Some(reason)),
         };
         if let Some(actor) = self.actor.as_mut().filter(|actor| !actor.trail.contains(&from)) {

@@ -44,6 +44,7 @@ impl Executor {
                 false => self.checkpoints.withdraw(actor),
             }
         }
+        self.worker_pool.local.set_room_for_recoveries(cx.room_for_recoveries);
         let mut waiting = self.worker_pool.take_unstaffed().into_iter();
         while let Some(work_item) = waiting.next().or_else(|| self.worker_pool.start_next(cx.now, shard_log)) {
             if !self.staff(cx, shard_log, blob_replicator, work_item) {
@@ -262,6 +263,9 @@ impl Executor {
         instance.record_checkpoint(cx, shard_log, blob_replicator, &mut self.checkpoints);
         if !self.pending_checkpoints.is_under_way(instance.session) {
             instance.end_image(cx.now, &mut self.checkpoints);
+        }
+        if instance.has_ended {
+            return;
         }
         instance.warn_if_far_behind(cx, shard_log);
         let session = instance.session;
