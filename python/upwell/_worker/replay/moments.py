@@ -114,10 +114,6 @@ def busy_thread(parked: Collection[int], tops: dict[int, FrameType] | None = Non
         frame: FrameType | None = top
         while frame and (not _is_engines(frame) or frame.f_code.co_filename in _WRAPPERS):
             frame = frame.f_back
-        if (
-            ident not in parked
-            and not (frame and _awaits_work(frame))
-            and (frame or users_frames(top))
-        ):
+        if ident not in parked and not (frame and _awaits_work(frame)) and (frame or users_frames(top)):
             return next((each.name for each in threading.enumerate() if each.ident == ident), str(ident))
     return None

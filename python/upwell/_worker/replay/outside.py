@@ -23,7 +23,17 @@ from upwell._core.recording import recall, record, replayed, replayed_aside, sit
 from upwell._native import AppendRun, CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, escapes, markers, native_races, notices, open_transactions, pids
+from upwell._worker.replay import (
+    children,
+    disks,
+    escapes,
+    markers,
+    native_races,
+    notices,
+    open_transactions,
+    pids,
+    races,
+)
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -402,7 +412,9 @@ def has_raced() -> bool:
     """Whether the work item's changes may rest on an order that no log has."""
     if children.is_child or not process.is_worker or not Recorder.is_recording():
         return False
-    if not Races.has_any() and not process.actor:
+    if Races.has_any():
+        races.note_change()
+    elif not process.actor:
         Nondeterminism.look_at_threads()
     return Races.has_any()
 

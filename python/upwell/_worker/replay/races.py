@@ -40,6 +40,8 @@ class _Here(threading.local):
 
 _here = _Here()
 waiters: set[int] = set()
+_tried: set[int] = set()
+"""The threads that are on trial as waiters, or have been."""
 
 
 def install() -> None:
@@ -53,6 +55,12 @@ def _is_programs() -> bool:
 
 def note() -> None:
     if _is_programs():
+        Races.note()
+
+
+def note_change() -> None:
+    """Ahead of one to the outside. A thread that has yet to fail its trial may come first in a replay."""
+    if _tried:
         Races.note()
 
 
@@ -120,6 +128,7 @@ def end_thread() -> None:
     sys.settrace(None)
     sys.setprofile(None)
     waiters.discard(threading.get_ident())
+    _tried.discard(threading.get_ident())
     Races.end_thread()
 
 
@@ -145,6 +154,7 @@ class _Trial:
 
     def begin(self) -> None:
         _here.is_programs = True
+        _tried.add(threading.get_ident())
         sys.settrace(self._look)
         sys.setprofile(self._look)
 
