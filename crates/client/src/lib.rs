@@ -25,6 +25,7 @@ pub use inputs::{
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::context::is_checkpointing;
 pub use threads::host::{Host, Plain};
+pub use threads::mutex::Mutex;
 pub use transport::status::{
     Report, Viewing, command, inquire, inquire_local, local_status, observe, observe_local, status, survey,
 };

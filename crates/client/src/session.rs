@@ -10,7 +10,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use upwell_link::Address;
 use upwell_link::bequest::Bequest;
 use upwell_protocol::session::{NodeReport, Notice, Op, Warning};
@@ -22,6 +21,7 @@ use upwell_session::{
     self as session, Answer, Confirmation, Context, Get, Got, Made, Purpose, Question, Role, Urgency, Wait,
 };
 
+use crate::Mutex;
 use crate::long_wait::{Budget, PART_OBJECTS, get_in_parts, wait_in_parts};
 use crate::state::State;
 use crate::submitter::Submitter;
@@ -79,7 +79,7 @@ impl Session {
         let has_unshown_warning = state.has_unshown_warning.clone();
         let exchange = Exchange::new(state, alarm, birthplace);
         let io_thread = Mutex::new(Some(io_thread::spawn(exchange.clone(), roaming)?));
-        let submitter = Submitter { exchange, contexts: Contexts::new(), caller: caller.into(), role, saves };
+        let submitter = Submitter { exchange, contexts: Contexts::new(), caller: Mutex::new(caller), role, saves };
         let (shards, (ancestors, inherited)) = (Mutex::new([caller.shard].into()), Default::default());
         Ok(Session { submitter, lease, io_thread, shards, has_unshown_warning, ancestors, inherited })
     }

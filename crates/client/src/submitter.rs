@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use upwell_link::frame::CHUNK_BYTES;
 use upwell_protocol::session::Op;
 use upwell_protocol::{Blob, Body, CallerId, Digest, INLINE_LIMIT_BYTES, TaskId, Value};
 use upwell_session::{Confirmation, Made, Program, Purpose, Role, Staged};
 
+use crate::Mutex;
 use crate::state::Allocation;
 use crate::threads::context::{self, Contexts};
 use crate::threads::exchange::Exchange;

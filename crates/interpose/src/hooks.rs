@@ -1,7 +1,7 @@
 //! What the engine may have called around a system call.
 //!
 //! A hook runs on the calling thread, which may hold any lock: the interpreter's, the loader's, or that of `malloc`. So
-//! it takes none of them, and uses no `thread_local!`, whose first use allocates. It has a stack of its own, may sleep
+//! it takes none of them, and uses no `per_thread!`, whose first use allocates. It has a stack of its own, may sleep
 //! on a futex, and may be stopped for an image. Other signals wait for it, and its own system calls are not caught.
 
 use std::sync::OnceLock;

@@ -11,6 +11,7 @@
 //!
 //! Clocks are read with no system call. Native code's readings are [recorded](set_clock_recorder) instead.
 
+mod hook_safe;
 mod hooks;
 mod identity;
 #[cfg_attr(all(target_arch = "x86_64", target_env = "gnu"), path = "x86_64/mod.rs")]
@@ -20,6 +21,7 @@ mod report;
 
 use std::ffi::c_long;
 
+pub use self::hook_safe::{Global, ThreadEnd, forks};
 pub use self::hooks::{
     Children, ClockRecorder, Interpreter, Observer, Reading, Rewriter, Verdict, before_affinity_shows,
     before_new_trap_action, set_children, set_clock_recorder, set_interpreter, set_lead_gate, set_lease,

@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::ffi::c_long;
 use std::io;
 
+use crate::per_thread;
 use crate::{Effect, Exemption, Syscall};
 
 const OBSTACLE: &str = "that needs x86-64 and glibc";
 
-thread_local! {
+per_thread! {
     static IS_CLAIMED: Cell<bool> = const { Cell::new(false) };
 }
 

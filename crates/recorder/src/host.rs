@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use rustix::fs::{MemfdFlags, memfd_create};
 use upwell_client::{Error, Host};
+use upwell_interpose::per_thread;
 
 use crate::files::loans::{self, Permit};
 
@@ -52,10 +53,10 @@ impl Host for Interpreter<'_> {
 
     /// Python runs signal handlers on its main thread alone.
     fn is_interruptible(&self) -> bool {
-        thread_local! {
-            static IS_MAIN: bool = rustix::thread::gettid() == rustix::process::getpid();
+        per_thread! {
+            static IS_MAIN: OnceCell<bool> = const { OnceCell::new() };
         }
-        IS_MAIN.with(|is_main| *is_main)
+        IS_MAIN.with(|it| *it.get_or_init(|| rustix::thread::gettid() == rustix::process::getpid()))
     }
 
     fn stack(&self, label: &str) -> u64 {

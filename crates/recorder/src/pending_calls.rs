@@ -1,15 +1,15 @@
 //! Runs what the main thread has been asked to do between two of its bytecodes.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::sync::LazyLock;
 
 use pyo3::{ffi, prelude::*};
+use upwell_interpose::Global;
 
 type Switch = unsafe extern "C" fn(*mut ffi::PyThreadState);
 
 /// Python 3.10 has neither.
-static TRACING: LazyLock<Option<(Switch, Switch)>> =
-    LazyLock::new(|| find(c"PyThreadState_EnterTracing").zip(find(c"PyThreadState_LeaveTracing")));
+static TRACING: Global<Option<(Switch, Switch)>> =
+    Global::new(|| find(c"PyThreadState_EnterTracing").zip(find(c"PyThreadState_LeaveTracing")));
 
 fn find(name: &CStr) -> Option<Switch> {
     // SAFETY: that is the signature of both.
@@ -21,7 +21,7 @@ fn find(name: &CStr) -> Option<Switch> {
 pub fn run(listener: Option<&Py<PyAny>>) -> c_int {
     let Some(listener) = listener else { return 0 };
     Python::attach(|py| {
-        let tracing = (py.version_info() < (3, 12)).then(|| *TRACING).flatten();
+        let tracing = (py.version_info() < (3, 12)).then(|| *TRACING.lock()).flatten();
         // SAFETY: this thread has the interpreter's lock.
         let flip = |switch: Switch| unsafe { switch(ffi::PyThreadState_Get()) };
         tracing.inspect(|(enter, _)| flip(*enter));

@@ -2,24 +2,28 @@
 //! step of a few microseconds.
 
 use std::cell::RefCell;
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use upwell_interpose::{ThreadEnd, per_thread};
 
 use super::input_log::Site;
 use super::pace::Pace;
 use super::span;
 use super::ticks::TickClock;
+use crate::Mutex;
 
 /// So much is kept here at most, which the input log's own limit then sees.
 const MAX_TRUE_READINGS: usize = 1 << 16;
 /// A bit in the count of estimates.
 const CLOSED: u64 = 1 << 63;
 
-thread_local! {
-    static READER: RefCell<Option<Reader>> = const { RefCell::new(None) };
+per_thread! {
+    static READER: ManuallyDrop<RefCell<Option<Reader>>> = const { ManuallyDrop::new(RefCell::new(None)) };
 }
+
+static LAST_BURST: ThreadEnd = ThreadEnd::new(|| _ = READER.with(|it| it.take()));
 
 /// What native code has read from a clock.
 #[derive(Clone, Copy)]
@@ -61,7 +65,8 @@ impl Burst {
     /// For the calling thread.
     pub fn open(site: Site, pace: Pace) -> Self {
         let (burst, span, clock) = (Burst::default(), span::current(), TickClock::default());
-        READER.set(Some(Reader { burst: burst.clone(), span, site, place: 0, pace, last_ns: 0, clock }));
+        let reader = Reader { burst: burst.clone(), span, site, place: 0, pace, last_ns: 0, clock };
+        READER.with(|it| it.replace(Some(reader))).is_none().then(|| LAST_BURST.expect());
         burst
     }
 
@@ -73,25 +78,22 @@ impl Burst {
         std::mem::take(&mut true_ns)
     }
 
-    /// The time to show, if the calling thread's has taken this reading. So it is if the thread is ending.
+    /// The time to show, if the calling thread's has taken this reading.
     pub fn add(reading: NativeReading) -> Option<i64> {
-        let add =
-            |it: &RefCell<Option<Reader>>| it.borrow_mut().as_mut().filter(|it| it.is_at(reading.site))?.add(reading);
-        READER.try_with(add).unwrap_or(Some(reading.now_ns))
+        READER.with(|it| it.borrow_mut().as_mut().filter(|it| it.is_at(reading.site))?.add(reading))
     }
 
     /// For a reading at a place, just after one at that site. The time to show and about the true one, if the
     /// processor's counter says that an estimate will do.
     #[inline]
     pub fn estimate(site: Site, place: u64, ticks: u64) -> Option<(i64, i64)> {
-        let estimate = |reader: &RefCell<Option<Reader>>| {
+        READER.with(|reader| {
             let mut reader = reader.borrow_mut();
             let reader = reader.as_mut().filter(|it| it.place == place && it.is_at(site))?;
             let [earliest_ns, latest_ns] = reader.clock.bounds(ticks)?;
             reader.pace.is_near(latest_ns).then_some(())?;
             Some((reader.estimate(earliest_ns)?, earliest_ns))
-        };
-        READER.try_with(estimate).ok()?
+        })
     }
 }
 

@@ -1,13 +1,14 @@
 //! What the host's clocks and other sources of input ask of the session.
 
 use std::cell::{Cell, RefCell};
+use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use upwell_interpose::{Global, ThreadEnd, per_thread};
 use upwell_protocol::session::{InputStream, NativeAppend, Op, PutKind, When};
 use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
@@ -18,6 +19,7 @@ use super::input_log::{InputLog, Key, Site};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
 use super::{StepInputs, span};
+use crate::Mutex;
 use crate::threads::exchange::Locked;
 use crate::{Error, Host, Outgoing, Session};
 
@@ -34,10 +36,12 @@ const MAX_OWN_INPUT_BYTES: usize = 1 << 20;
 /// would be earlier than what another thread, coroutine or call has been shown meanwhile.
 static LATEST_READER: AtomicU64 = AtomicU64::new(0);
 
-thread_local! {
+per_thread! {
     static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
-    static OWN_INPUT_LOG: RefCell<Option<OwnInputLog>> = const { RefCell::new(None) };
+    static OWN_INPUT_LOG: ManuallyDrop<RefCell<Option<OwnInputLog>>> = const { ManuallyDrop::new(RefCell::new(None)) };
 }
+
+static UNMOUNTING: ThreadEnd = ThreadEnd::new(|| _ = OwnInputLog::mount(None));
 
 /// The inputs of an actor's thread that belongs to no step. Whoever logs that thread's work logs these with it.
 ///
@@ -46,7 +50,7 @@ thread_local! {
 pub struct OwnInputLog(Arc<Mutex<StepInputs>>, Bytes);
 
 /// Those among the turns whose earlier attempts went on to change the outside.
-static WITH_CHANGES: Mutex<Vec<Weak<Mutex<StepInputs>>>> = Mutex::new(Vec::new());
+static WITH_CHANGES: Global<Vec<Weak<Mutex<StepInputs>>>> = Global::new(Vec::new);
 
 impl OwnInputLog {
     /// `past` is all that was taken from earlier attempts' input logs, in order.
@@ -88,7 +92,7 @@ impl OwnInputLog {
 
     /// The calling thread's, if it has some for the turns. A signal's handler may have interrupted its use.
     pub(crate) fn with_news(with_native_clocks: bool) -> Option<Self> {
-        let own = OWN_INPUT_LOG.try_with(|it| it.try_borrow().ok()?.clone()).ok()??;
+        let own = Self::mounted()?;
         let has_news =
             !own.1.is_empty() && own.0.try_lock_for(OWN_LOCK_TIMEOUT)?.input_log.has_news(with_native_clocks);
         has_news.then_some(own)
@@ -101,11 +105,17 @@ impl OwnInputLog {
     /// Has the calling thread read and write this input log, whatever step it acts for. Returns the one that it had.
     pub fn mount(input_log: Option<OwnInputLog>) -> Option<OwnInputLog> {
         span::end();
-        OWN_INPUT_LOG.replace(input_log)
+        input_log.is_some().then(|| UNMOUNTING.expect());
+        OWN_INPUT_LOG.with(|it| it.replace(input_log))
+    }
+
+    /// A signal's handler may have interrupted its change.
+    fn mounted() -> Option<Self> {
+        OWN_INPUT_LOG.with(|it| it.try_borrow().ok()?.clone())
     }
 
     pub fn is_mounted() -> bool {
-        OWN_INPUT_LOG.with_borrow(Option::is_some)
+        OWN_INPUT_LOG.with(|it| it.try_borrow().is_ok_and(|it| it.is_some()))
     }
 }
 
@@ -143,7 +153,7 @@ impl<'a> Recorder<'a> {
         if IS_PAUSED.get() {
             return None;
         }
-        if let Some(own) = OWN_INPUT_LOG.with_borrow(Clone::clone) {
+        if let Some(own) = OwnInputLog::mounted() {
             return Some(work(&mut own.0.lock(), InputStream::MAIN.id));
         }
         let mut state = self.state()?;
@@ -479,7 +489,7 @@ impl<'a> Recorder<'a> {
     pub fn save_input_log(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
         let Some(Session { submitter, .. }) = self.session() else { return Ok(()) };
         let mut state = submitter.exchange.open()?;
-        let (id, number) = if let Some(own) = OWN_INPUT_LOG.with_borrow(Clone::clone) {
+        let (id, number) = if let Some(own) = OwnInputLog::mounted() {
             own.0.lock().input_log.note_save();
             // Its input log is among the turns, which go ahead of any request.
             own.add_to_turns(&mut state);

@@ -4,6 +4,8 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use upwell_interpose::per_thread;
+
 const UNNUMBERED: u64 = 0;
 
 static LAST: AtomicU64 = AtomicU64::new(UNNUMBERED);
@@ -14,7 +16,7 @@ pub(super) struct OfThread {
     pub tally: Cell<u64>,
 }
 
-thread_local! {
+per_thread! {
     pub(super) static OF_THREAD: OfThread = const { OfThread { span: Cell::new(UNNUMBERED), tally: Cell::new(0) } };
 }
 

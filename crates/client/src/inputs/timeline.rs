@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use upwell_interpose::per_thread;
 use upwell_link::boot::published_offset_ns;
 use upwell_protocol::Boot;
 
@@ -29,7 +30,7 @@ static MONOTONIC_OFFSET_NS: AtomicI64 = AtomicI64::new(0);
 /// one, and for the code that is recorded from the last reading that was replayed.
 static PROCESS_RESTORED_NS: AtomicI64 = AtomicI64::new(0);
 static PROCESS_REPLAYED_NS: AtomicI64 = AtomicI64::new(0);
-thread_local! {
+per_thread! {
     static THREAD_RESTORED_NS: Cell<i64> = const { Cell::new(0) };
     static THREAD_REPLAYED_NS: Cell<i64> = const { Cell::new(0) };
 }

@@ -9,12 +9,12 @@
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+use upwell_interpose::Global;
 
-static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+static DESCRIPTORS: Global<Vec<RawFd>> = Global::new(Vec::new);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 /// Each file's device and inode, and the `errno`.
-static ERRORS: Mutex<Vec<((u64, u64), i32)>> = Mutex::new(Vec::new());
+static ERRORS: Global<Vec<((u64, u64), i32)>> = Global::new(Vec::new);
 static HAS_ERRORS: AtomicBool = AtomicBool::new(false);
 
 /// Whoever closes it is to sync it first.

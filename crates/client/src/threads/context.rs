@@ -3,19 +3,20 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use upwell_interpose::per_thread;
 use upwell_protocol::ObjectId;
 use upwell_session::Context;
 
 use crate::inputs::span;
 
-thread_local! {
-    static CURRENT: Cell<(u64, Context)> = Cell::default();
+per_thread! {
+    static CURRENT: Cell<Option<(u64, Context)>> = const { Cell::new(None) };
 }
 
 /// Whether the calling thread acts for the step of all zeros, as those do that make a checkpoint's parts. Outputs may
 /// be waiting for that checkpoint, so the gate lets such a thread's requests pass.
 pub fn is_checkpointing() -> bool {
-    CURRENT.get().1.step == Some(ObjectId::from_bytes([0; ObjectId::BYTES]).task)
+    CURRENT.get().and_then(|(_, context)| context.step) == Some(ObjectId::from_bytes([0; ObjectId::BYTES]).task)
 }
 
 /// One session's contexts. What a thread left unfinished in an earlier session does not show through.
@@ -29,12 +30,11 @@ impl Contexts {
     }
 
     pub fn get(&self) -> Context {
-        let (session, context) = CURRENT.get();
-        if session == self.0 { context } else { Context::default() }
+        CURRENT.get().filter(|(session, _)| *session == self.0).map_or_else(Context::default, |(_, context)| context)
     }
 
     pub fn set(&self, context: Context) {
-        CURRENT.set((self.0, context));
+        CURRENT.set(Some((self.0, context)));
         span::end();
     }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use upwell_session::{self as session, Operation, Progress};
 
 use super::alarm::Alarm;
 use super::fork::Birthplace;
 use super::waiters::Want;
+use crate::Mutex;
 use crate::state::State;
 use crate::{Ending, Error, Host};
 

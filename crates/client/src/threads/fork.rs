@@ -2,11 +2,10 @@
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Once;
-use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 
 const NO_SOCKET: i32 = -1;
 
-static FORKS: AtomicU32 = AtomicU32::new(0);
 static LATEST_SOCKET: AtomicI32 = AtomicI32::new(NO_SOCKET);
 
 /// The process in which something was made. Checking it costs no system call.
@@ -15,14 +14,11 @@ pub struct Birthplace(u32);
 
 impl Birthplace {
     pub fn here() -> Self {
-        static REGISTER: Once = Once::new();
-        // SAFETY: the handler does only what is allowed between a fork and an exec.
-        REGISTER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
-        Birthplace(FORKS.load(SeqCst))
+        Birthplace(upwell_interpose::forks())
     }
 
     pub fn is_here(self) -> bool {
-        self.0 == FORKS.load(SeqCst)
+        self.0 == upwell_interpose::forks()
     }
 }
 
@@ -32,6 +28,9 @@ pub struct Uninherited(OwnedFd);
 
 impl Uninherited {
     pub fn new(socket: OwnedFd) -> Self {
+        static REGISTER: Once = Once::new();
+        // SAFETY: the handler does only what is allowed between a fork and an exec.
+        REGISTER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
         LATEST_SOCKET.store(socket.as_raw_fd(), SeqCst);
         Uninherited(socket)
     }
@@ -50,7 +49,6 @@ impl Drop for Uninherited {
 }
 
 extern "C" fn in_child() {
-    FORKS.fetch_add(1, SeqCst);
     let socket = LATEST_SOCKET.swap(NO_SOCKET, SeqCst);
     if socket != NO_SOCKET {
         // SAFETY: these calls are async-signal-safe. `socket` is open, since its owner withdraws it before closing it,

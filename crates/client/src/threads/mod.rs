@@ -6,4 +6,5 @@ pub mod exchange;
 pub mod fork;
 pub mod host;
 pub mod io_thread;
+pub mod mutex;
 pub mod waiters;

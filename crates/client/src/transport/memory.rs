@@ -8,11 +8,11 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapOptions, MmapRaw};
-use parking_lot::Mutex;
 use upwell_link::bequest::Bequest;
 use upwell_link::core_map::{CoreMap, Key};
 use upwell_protocol::{BlobId, Map, Set};
 
+use crate::Mutex;
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::{Birthplace, Uninherited};
 
@@ -42,6 +42,15 @@ struct Pins {
     /// An image is being written that has these in it, so they are not given back yet.
     pinned: Set<BlobId>,
     bequest: Option<Bequest>,
+}
+
+/// A fork has a hole in place of the second mapping, and may have put memory of its own there.
+impl Drop for Memory {
+    fn drop(&mut self) {
+        if !self.birthplace.is_here() {
+            std::mem::forget(self.writable.take());
+        }
+    }
 }
 
 impl Memory {

@@ -1,12 +1,12 @@
 //! Writes a blob to the room that its node has granted. Most of the time goes to new pages, which threads can share.
 
 use std::mem::MaybeUninit;
-use std::sync::Mutex;
 use std::{io, thread};
 
 use bytes::Bytes;
 use upwell_session::Role;
 
+use crate::Mutex;
 use crate::transport::memory::Memory;
 
 /// Copying more than this takes long enough to be worth a thread.
@@ -33,7 +33,7 @@ pub fn fill(memory: &Memory, offset: u64, pieces: &[&[u8]], role: Role) -> io::R
     jobs.extend((offset..).step_by(SHARE_BYTES).zip(shares).map(|(offset, parts)| Job::Share { offset, parts }));
     let threads = jobs.len().min(MAX_THREADS).min(thread::available_parallelism().map_or(1, usize::from));
     let jobs = Mutex::new(jobs);
-    let work = || std::iter::from_fn(|| jobs.lock().unwrap().pop()).try_for_each(|job| job.run(memory));
+    let work = || std::iter::from_fn(|| jobs.lock().pop()).try_for_each(|job| job.run(memory));
     thread::scope(|scope| {
         let helpers: Vec<_> =
             (1..threads).filter_map(|_| thread::Builder::new().spawn_scoped(scope, work).ok()).collect();

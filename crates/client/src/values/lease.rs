@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fmt, mem, sync::Arc};
 
-use parking_lot::Mutex;
 use upwell_protocol::{INLINE_LIMIT_BYTES, Map, ObjectId, Set};
 
 use super::abandoned::Abandoned;
+use crate::Mutex;
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
 use crate::threads::fork::Birthplace;
 

@@ -1,5 +1,7 @@
 //! A node that answers for its status by itself, and leaves its sessions to the test.
 
+#![allow(clippy::disallowed_types, reason = "no hook comes here")]
+
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpListener;

@@ -3,9 +3,10 @@
 use std::ffi::{CStr, OsStr, OsString, c_long, c_void};
 use std::mem::{self, MaybeUninit};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{arch::naked_asm, process, ptr};
+
+use upwell_interpose::Global;
 
 use super::detours::{divert, path_of, programs_syscall};
 use super::{CLAIMANT_PID, with_locked};
@@ -14,7 +15,7 @@ use crate::nondeterminism::writes;
 const MAX_NOTED: usize = 64;
 
 /// Each with whether it was by `flock`, and the code that asked.
-static NOTED: Mutex<Vec<(OsString, bool, usize)>> = Mutex::new(Vec::new());
+static NOTED: Global<Vec<(OsString, bool, usize)>> = Global::new(Vec::new);
 
 pub fn install() {
     divert(c"flock", enter::<{ libc::SYS_flock }> as *const ());

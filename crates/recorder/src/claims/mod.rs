@@ -26,29 +26,30 @@ mod brief_locks {
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Mutex, Once, PoisonError};
 use std::{mem, process, ptr};
 
 use pyo3::prelude::*;
+use upwell_interpose::Global;
 
 #[cfg(target_arch = "x86_64")]
 pub use self::detours::{account, is_claimed, programs_syscall};
 use self::record::Claim;
 
-static CLAIMS: Mutex<Vec<Claim>> = Mutex::new(Vec::new());
+static CLAIMS: Global<Vec<Claim>> = Global::new(Vec::new);
 /// A fork has the same detours, and counts as another process.
 static CLAIMANT_PID: AtomicU32 = AtomicU32::new(0);
 
 /// With signals held back, since a handler may write, or stop this thread for an image.
-fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
+fn with_locked<S, T>(state: &Global<S>, act: impl FnOnce(&mut S) -> T) -> T {
     // SAFETY: all zeros is a valid set of signals, and only these two are written to.
     unsafe {
         let (mut all, mut before) = mem::zeroed();
         libc::sigfillset(&mut all);
         libc::sigdelset(&mut all, libc::SIGSYS); // To block it would lift the filter that eviction needs.
         libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
-        let outcome = act(&mut state.lock().unwrap_or_else(PoisonError::into_inner));
+        let outcome = act(&mut state.lock());
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
         outcome
     }

@@ -10,10 +10,9 @@
 use std::fs;
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
 
 use libc::*;
-use upwell_interpose::Syscall;
+use upwell_interpose::{Global, Syscall};
 
 use super::append_marks::Begun;
 use super::calls::{self, ByDescriptor, ByPath};
@@ -42,7 +41,7 @@ enum Sign {
 
 /// It is held from ahead of an output snapshot until the change has been made, and never while the interpreter's lock
 /// is.
-static TURN: Mutex<()> = Mutex::new(());
+static TURN: Global<()> = Global::new(|| ());
 
 impl Change {
     fn of(call: &Syscall) -> Option<Self> {
@@ -100,7 +99,7 @@ impl Change {
         }
         let may_take_output_snapshot = output_snapshots::is_possible() && self.close_gate(call);
         let unsaved = self.note(call);
-        let (sign, restores) = (self.sign(Some(*held::TOKEN)), held::restores());
+        let (sign, restores) = (self.sign(Some(held::token())), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
         let outcome = if may_take_output_snapshot { held::take_output_snapshot(released) } else { Outcome::Refused };
         let is_restored = held::restores() != restores;
@@ -221,7 +220,7 @@ pub fn cover_closing(call: &Syscall) {
 pub fn cover_release(descriptor: Option<RawFd>) {
     let _covering = held::Covering::begin();
     output_snapshots::without_interpreter(|| {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = TURN.lock();
         held::take_output_snapshot(descriptor);
     });
 }
@@ -242,7 +241,7 @@ pub fn handle(call: &Syscall) -> Option<i64> {
         return change.cover(call).map(|make| make());
     }
     output_snapshots::without_interpreter(|| {
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let _turn = TURN.lock();
         let make = change.cover(call)?;
         upwell_interpose::note(call);
         (call.number == SYS_close).then(|| upwell_interpose::mark_as_closed(call.arguments[0] as RawFd));
@@ -280,7 +279,7 @@ pub fn append(call: &Syscall, write: impl FnOnce(&dyn Fn() -> i64)) {
 
 /// For a thread of the engine's that does not hold the interpreter.
 fn with_cover<T>(call: &Syscall, change: &Change, act: impl FnOnce(&dyn Fn() -> i64) -> T) -> T {
-    let (_covering, _turn) = (held::Covering::begin(), TURN.lock().unwrap_or_else(PoisonError::into_inner));
+    let (_covering, _turn) = (held::Covering::begin(), TURN.lock());
     match change.cover(call) {
         Some(make) => barrier::pass(|| act(&make)),
         None => act(&|| (upwell_interpose::note(call), calls::perform(call)).1),

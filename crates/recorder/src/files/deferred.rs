@@ -10,14 +10,14 @@
 use std::collections::VecDeque;
 use std::mem::offset_of;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, io, mem, thread};
 
 use libc::*;
 use rustix::fs::{SeekFrom, Stat};
-use upwell_interpose::{Effect, Syscall};
+use upwell_interpose::{Effect, Global, Syscall};
 
 use super::calls::{self, ByDescriptor, ByPath};
 use super::{covered, held, input_log, opened, output_snapshots};
@@ -49,7 +49,7 @@ struct Queue {
     error: Option<(Inode, i64)>,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { batches: VecDeque::new(), has_writer: false, error: None });
+static QUEUE: Global<Queue> = Global::new(|| Queue { batches: VecDeque::new(), has_writer: false, error: None });
 /// Batches, in the life of the process.
 static BEGUN: AtomicU64 = AtomicU64::new(0);
 static WRITTEN: AtomicU64 = AtomicU64::new(0);
@@ -60,7 +60,7 @@ static HAS_LOCKED_LOG: AtomicBool = AtomicBool::new(false);
 static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 
 fn queue() -> MutexGuard<'static, Queue> {
-    QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
+    QUEUE.lock()
 }
 
 fn inode_of(status: &Stat) -> Inode {

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use super::forks::ForkSafe;
+use upwell_interpose::Global;
 
 struct Paths {
     /// Each with its hidden name. It is only ever replaced, by one store, so a fork finds it whole.
@@ -19,22 +19,12 @@ struct Paths {
     new: Vec<(PathBuf, PathBuf)>,
 }
 
-static PATHS: ForkSafe<Mutex<Paths>> = ForkSafe::new(Mutex::new(Paths { all: None, new: Vec::new() }));
+static PATHS: Global<Paths> =
+    Global::salvaging(|| Paths { all: None, new: Vec::new() }, |old, new| new.all = old.all.take());
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 fn paths() -> MutexGuard<'static, Paths> {
-    PATHS.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// # Safety
-/// As for [`ForkSafe::reset`].
-pub unsafe fn reset_in_fork() {
-    let renew = |lock: &mut Mutex<Paths>| {
-        lock.try_lock().is_err().then_some(())?;
-        Some(Paths { all: lock.get_mut().unwrap_or_else(PoisonError::into_inner).all.take(), new: Vec::new() }.into())
-    };
-    // SAFETY: the caller's promise.
-    unsafe { PATHS.reset(renew) };
+    PATHS.lock()
 }
 
 pub fn has_any() -> bool {

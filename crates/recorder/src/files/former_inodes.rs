@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::mem::offset_of;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use upwell_interpose::{Syscall, read_memory};
+use upwell_interpose::{Global, Syscall, read_memory};
 
 use super::calls::{self, ByDescriptor, ByPath};
 
@@ -16,11 +16,11 @@ type Identity = [u64; 2];
 const _: () = assert!(offset_of!(libc::stat, st_dev) == 0 && offset_of!(libc::stat, st_ino) == size_of::<u64>());
 
 /// By the present ones.
-static FIRST: Mutex<BTreeMap<Identity, Identity>> = Mutex::new(BTreeMap::new());
+static FIRST: Global<BTreeMap<Identity, Identity>> = Global::new(BTreeMap::new);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 fn first() -> MutexGuard<'static, BTreeMap<Identity, Identity>> {
-    FIRST.lock().unwrap_or_else(PoisonError::into_inner)
+    FIRST.lock()
 }
 
 /// Each file's identity at the output snapshot, and now.

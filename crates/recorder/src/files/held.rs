@@ -9,12 +9,12 @@ use std::ffi::OsString;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use pyo3::prelude::*;
 use rustix::fs::fstat;
 use upwell_client::{Clock, Site};
+use upwell_interpose::Global;
 
 use super::lending::Borrower;
 use super::output_snapshots::{self, Outcome};
@@ -24,7 +24,10 @@ const MARK: &str = "user.upwell.covered";
 const MAX_CHANGED: usize = 4096;
 
 /// A restored process has the same.
-pub static TOKEN: LazyLock<u64> = LazyLock::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
+pub fn token() -> u64 {
+    static TOKEN: Global<u64> = Global::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
+    *TOKEN.lock()
+}
 /// How often the files have been listed for an output snapshot.
 static LISTINGS: AtomicU64 = AtomicU64::new(0);
 /// From a listing until its output snapshot has been taken: the process that took it. So a restored one finds another's
@@ -37,15 +40,11 @@ static WAS_COVERED: AtomicBool = AtomicBool::new(false);
 pub static READS_AFRESH: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 /// The inodes of the files with covered changes, but for logs, until they are unlocked or closed.
-static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
-static COVERING: Mutex<BTreeSet<libc::pthread_t>> = Mutex::new(BTreeSet::new());
+static CHANGED: Global<BTreeSet<u64>> = Global::new(BTreeSet::new);
+static COVERING: Global<BTreeSet<libc::pthread_t>> = Global::new(BTreeSet::new);
 /// Stand-ins that are making a logged change by way of a library, which may use its threads for that.
 static SAVERS: AtomicI32 = AtomicI32::new(0);
-static DOOMED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
+static DOOMED: Global<Vec<PathBuf>> = Global::new(Vec::new);
 
 pub fn this_process() -> u64 {
     let (id, restores) = upwell_snapshot::incarnation();
@@ -63,14 +62,14 @@ impl Covering {
     pub fn begin() -> Self {
         // SAFETY: it only reads the thread's pointer.
         let thread = unsafe { libc::pthread_self() };
-        let thread = lock(&COVERING).insert(thread).then_some(thread);
+        let thread = COVERING.lock().insert(thread).then_some(thread);
         Covering { thread, _borrower: Borrower::begin() }
     }
 }
 
 impl Drop for Covering {
     fn drop(&mut self) {
-        self.thread.map(|thread| lock(&COVERING).remove(&thread));
+        self.thread.map(|thread| COVERING.lock().remove(&thread));
     }
 }
 
@@ -80,14 +79,14 @@ pub struct Doomed(PathBuf);
 
 impl Doomed {
     pub fn begin(path: PathBuf) -> Self {
-        lock(&DOOMED).push(path.clone());
+        DOOMED.lock().push(path.clone());
         Doomed(path)
     }
 }
 
 impl Drop for Doomed {
     fn drop(&mut self) {
-        let mut doomed = lock(&DOOMED);
+        let mut doomed = DOOMED.lock();
         doomed.iter().position(|path| *path == self.0).map(|place| doomed.swap_remove(place));
     }
 }
@@ -199,12 +198,12 @@ pub fn has_changes() -> bool {
 }
 
 pub fn take_change(inode: u64) -> bool {
-    lock(&CHANGED).remove(&inode)
+    CHANGED.lock().remove(&inode)
 }
 
 /// Has a change made, and leaves this process's mark.
 pub fn marked(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
-    marks::around(descriptor, MARK, *TOKEN, make)
+    marks::around(descriptor, MARK, token(), make)
 }
 
 /// Has a covered change made.
@@ -212,7 +211,7 @@ pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
     let (file, result) = (opened::borrow(descriptor), marked(descriptor, make));
     // No call shows when that is given up.
     _ = output_snapshots::gate().filter(|_| mutexes::is_any_held_here()).map(|gate| gate.want_output_snapshot());
-    if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), lock(&CHANGED)) {
+    if let (Ok(status), false, mut changed) = (fstat(file), opened::is_log(descriptor), CHANGED.lock()) {
         (changed.len() >= MAX_CHANGED).then(|| changed.pop_first());
         changed.insert(status.st_ino);
         note_changes();
@@ -238,7 +237,7 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn threads() -> Vec<libc::pthread_t> {
-        lock(&COVERING).iter().copied().collect()
+        COVERING.lock().iter().copied().collect()
     }
 
     #[staticmethod]
@@ -278,7 +277,7 @@ impl CoveredChanges {
         TAKEN_BY.store(this_process(), SeqCst);
         LISTINGS.fetch_add(1, SeqCst);
         (
-            *TOKEN,
+            token(),
             Some(RELEASED.load(SeqCst))
                 .filter(|it| *it >= 0)
                 .or_else(super::reservations::being_released)
@@ -324,7 +323,7 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn doomed() -> Vec<OsString> {
-        lock(&DOOMED).iter().map(OsString::from).collect()
+        DOOMED.lock().iter().map(OsString::from).collect()
     }
 
     #[staticmethod]

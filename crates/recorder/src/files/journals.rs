@@ -5,10 +5,9 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Mutex, PoisonError};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use upwell_interpose::Syscall;
+use upwell_interpose::{Global, Syscall};
 
 use super::calls::{self, ByPath};
 use super::opened;
@@ -16,11 +15,11 @@ use super::opened;
 const HEADER_BYTES: usize = 28;
 
 /// Each with the name that it is to have.
-static AWAITED: Mutex<Vec<(PathBuf, PathBuf)>> = Mutex::new(Vec::new());
+static AWAITED: Global<Vec<(PathBuf, PathBuf)>> = Global::new(Vec::new);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 pub fn keep(journal: PathBuf, proof: PathBuf, is_wanted: bool) {
-    let mut awaited = AWAITED.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut awaited = AWAITED.lock();
     awaited.retain(|it| if is_wanted { it.0 != journal } else { it.1 != proof });
     awaited.extend(is_wanted.then_some((journal, proof)));
     HAS_ANY.store(!awaited.is_empty(), SeqCst);
@@ -42,7 +41,7 @@ fn ended_by(call: &Syscall) -> Option<PathBuf> {
 pub fn handle(call: &Syscall) -> Option<i64> {
     let identity = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
     let ended = identity(&HAS_ANY.load(SeqCst).then(|| ended_by(call))??)?;
-    let awaited = AWAITED.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let awaited = AWAITED.lock().clone();
     let (journal, proof) = awaited.into_iter().find(|it| identity(&it.0) == Some(ended))?;
     keep(journal.clone(), proof.clone(), false);
     let names = [&journal, &proof].map(|it| calls::c_string(it));

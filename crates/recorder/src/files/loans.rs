@@ -6,7 +6,7 @@
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has interception"))]
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::ffi::{CString, c_int};
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::{io, mem, ptr};
@@ -14,7 +14,7 @@ use std::{io, mem, ptr};
 use libc::{pthread_cond_t, pthread_mutex_t, sem_t, timespec};
 use pyo3::{ffi, prelude::*, types::PyTuple};
 use rustix::thread::futex;
-use upwell_interpose::synchronise;
+use upwell_interpose::{per_thread, synchronise};
 
 /// The names of the threads that may always borrow. Those that they start inherit them.
 const BORROWERS: [&str; 3] = ["upwell-cuts", "upwell-files", "upwell-image"];
@@ -27,7 +27,7 @@ static BLOCKED_BORROWERS: AtomicU32 = AtomicU32::new(0);
 static LOOKS: AtomicU32 = AtomicU32::new(0);
 const LOOKS_FOR_DEADLOCK: u32 = 200;
 
-thread_local! {
+per_thread! {
     static PERMITS: Cell<u32> = const { Cell::new(0) };
     /// It has outlasted its permit. It next takes the mutex in order to give the interpreter up.
     static MUST_LET_GO: Cell<bool> = const { Cell::new(false) };
@@ -221,10 +221,10 @@ pub(crate) unsafe extern "C-unwind" fn semaphore_wait(
     _: usize,
     real: unsafe extern "C-unwind" fn(*mut sem_t) -> c_int,
 ) -> c_int {
-    thread_local! {
-        static WAS_NAMED: bool = has_borrowers_name();
+    per_thread! {
+        static WAS_NAMED: OnceCell<bool> = const { OnceCell::new() };
     }
-    let count = u32::from(PERMITS.get() > 0 || WAS_NAMED.with(|it| *it));
+    let count = u32::from(PERMITS.get() > 0 || WAS_NAMED.with(|it| *it.get_or_init(has_borrowers_name)));
     BLOCKED_BORROWERS.fetch_add(count, SeqCst);
     // SAFETY: it is the interpreter's own call.
     let wait = || unsafe { real(semaphore) };

@@ -6,25 +6,18 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, MutexGuard};
 
-use super::forks::ForkSafe;
+use upwell_interpose::Global;
 
 /// The names that others had in each. An empty one stands for any.
 type Folders = BTreeMap<PathBuf, Vec<PathBuf>>;
 
-static FOLDERS: ForkSafe<Mutex<Option<Arc<Folders>>>> = ForkSafe::new(Mutex::new(None));
+static FOLDERS: Global<Option<Arc<Folders>>> = Global::new(|| None);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 fn folders() -> MutexGuard<'static, Option<Arc<Folders>>> {
-    FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// # Safety
-/// As for [`ForkSafe::reset`].
-pub unsafe fn reset_in_fork() {
-    // SAFETY: the caller's promise.
-    unsafe { FOLDERS.reset(|lock| lock.try_lock().is_err().then(Mutex::default)) };
+    FOLDERS.lock()
 }
 
 pub fn has_any() -> bool {

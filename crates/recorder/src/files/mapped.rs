@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use memchr::memmem;
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use upwell_client::Site;
+use upwell_interpose::Global;
 
-use super::forks::ForkSafe;
 use super::{protected, unlogged};
 
 const MAX_NOTED: usize = 1024;
@@ -37,7 +36,7 @@ impl ReadMap {
 }
 
 /// The latest come first.
-static READ_MAPS: ForkSafe<Mutex<Vec<ReadMap>>> = ForkSafe::new(Mutex::new(Vec::new()));
+static READ_MAPS: Global<Vec<ReadMap>> = Global::new(Vec::new);
 static HAS_READ_MAPS: AtomicBool = AtomicBool::new(false);
 
 fn identity_of(path: &Path) -> Option<(u64, u64)> {
@@ -92,13 +91,6 @@ pub fn forget_unrecorded() {
     if HAS_READ_MAPS.load(SeqCst) {
         READ_MAPS.lock().iter_mut().for_each(|it| it.is_due = false);
     }
-}
-
-/// # Safety
-/// As for [`ForkSafe::reset`].
-pub unsafe fn reset_in_fork() {
-    // SAFETY: the caller's promise.
-    unsafe { READ_MAPS.reset(|lock| lock.is_locked().then(Mutex::default)) };
 }
 
 pub fn end_task() {

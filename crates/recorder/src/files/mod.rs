@@ -14,7 +14,6 @@ mod covered;
 mod deferred;
 pub mod descriptors;
 mod displaced;
-mod forks;
 #[cfg(target_arch = "x86_64")]
 mod former_inodes;
 mod held;
@@ -111,15 +110,15 @@ use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, OwnedFiles, Tracker, changes};
+use upwell_interpose::Global;
 
 pub use self::child_changes::{ChildChanges, ChildMaps};
-use self::forks::ForkSafe;
 pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_send, cover_soon};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
@@ -142,7 +141,7 @@ const NO_WORK_ITEM: WorkItem =
     WorkItem { owned_files: OwnedFiles::new(), disks: None, written: BTreeSet::new(), tracker: None };
 
 /// Its lock is never held while the interpreter's is waited for.
-static WORK_ITEM: ForkSafe<Mutex<WorkItem>> = ForkSafe::new(Mutex::new(NO_WORK_ITEM));
+static WORK_ITEM: Global<WorkItem> = Global::new(|| NO_WORK_ITEM);
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
 /// With all that native code has done so far.
@@ -198,7 +197,6 @@ fn note_own(path: &Path) {
 
 /// For the fork server.
 pub fn observe() {
-    forks::watch();
     #[cfg(target_arch = "x86_64")]
     upwell_interpose::set_observer(&observer::Files);
 }

@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, process};
 
 use upwell_client::{Clock, Site};
 use upwell_files::entries::{Entry, Outcome, Request};
-use upwell_interpose::Syscall;
+use upwell_interpose::{Global, Syscall};
 use upwell_protocol::TaskId;
 
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
@@ -60,15 +60,15 @@ struct State {
     rebuilt: BTreeSet<PathBuf>,
 }
 
-static STATE: Mutex<State> =
-    Mutex::new(State { steps: BTreeMap::new(), sessions: BTreeMap::new(), rebuilt: BTreeSet::new() });
+static STATE: Global<State> =
+    Global::new(|| State { steps: BTreeMap::new(), sessions: BTreeMap::new(), rebuilt: BTreeSet::new() });
 static OPEN_SESSIONS: AtomicUsize = AtomicUsize::new(0);
 static HAS_STEPS: AtomicBool = AtomicBool::new(false);
 /// Files have been changed in this attempt behind the input log's back, so what that says of them no longer holds.
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 
 fn state() -> MutexGuard<'static, State> {
-    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+    STATE.lock()
 }
 
 fn with_step<T>(input_log: InputLog, act: impl FnOnce(&mut StepState) -> T) -> Option<T> {

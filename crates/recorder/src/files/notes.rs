@@ -7,15 +7,14 @@ use std::io::{Cursor, Write};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
 use std::{ptr, slice, thread};
 
 use rustix::fd::BorrowedFd;
 use rustix::fs::{AtFlags, CWD, readlinkat_raw, statat};
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap};
-
-use super::forks::ForkSafe;
+use upwell_interpose::Global;
 
 const FIRST_BYTES: usize = 64 << 10;
 /// A signal's handler may find the lock held by its own thread.
@@ -42,12 +41,12 @@ struct Notes {
 
 const NO_NOTES: Notes = Notes { address: 0, length: 0, capacity: 0 };
 
-static NOTES: ForkSafe<Mutex<Notes>> = ForkSafe::new(Mutex::new(NO_NOTES));
+static NOTES: Global<Notes> = Global::new(|| NO_NOTES);
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 impl Notes {
     fn lock() -> Option<MutexGuard<'static, Self>> {
-        (0..MAX_YIELDS).find_map(|_| NOTES.try_lock().inspect_err(|_| thread::yield_now()).ok())
+        (0..MAX_YIELDS).find_map(|_| NOTES.try_lock().or_else(|| (thread::yield_now(), None).1))
     }
 
     fn extend(&mut self, parts: &[&[u8]]) -> rustix::io::Result<()> {
@@ -74,13 +73,6 @@ impl Notes {
     fn start(&self) -> *mut u8 {
         ptr::with_exposed_provenance_mut(self.address)
     }
-}
-
-/// # Safety
-/// As for [`ForkSafe::reset`].
-pub unsafe fn reset_in_fork() {
-    // SAFETY: the caller's promise.
-    unsafe { NOTES.reset(|lock| lock.try_lock().is_err().then(|| NO_NOTES.into())) };
 }
 
 /// For a call that opens a file.

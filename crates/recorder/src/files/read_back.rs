@@ -8,10 +8,10 @@
 
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use upwell_interpose::Syscall;
+use upwell_interpose::{Global, Syscall};
 
 use super::calls::{self, ByDescriptor, ByPath};
 use super::{held, opened, output_snapshots, repeats, unlogged};
@@ -20,11 +20,11 @@ const UPDATED: &str = "user.upwell.updated";
 
 /// The inodes of the files that the last output snapshot has open for writing, each with whether it has been read
 /// since. Its holder never allocates, since the C library may read with the allocator's lock held.
-static HELD: Mutex<Vec<(u64, bool)>> = Mutex::new(Vec::new());
+static HELD: Global<Vec<(u64, bool)>> = Global::new(Vec::new);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 fn held_files() -> MutexGuard<'static, Vec<(u64, bool)>> {
-    HELD.lock().unwrap_or_else(PoisonError::into_inner)
+    HELD.lock()
 }
 
 pub fn watch(inodes: Vec<u64>) {

@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{MutexGuard, OnceLock};
 
 use upwell_client::Site;
 use upwell_files::entries::{Entry, Place, Stamp};
+use upwell_interpose::Global;
 use upwell_protocol::{CallerId, TaskId, session::Warning};
 
 use super::input_log::InputLog;
@@ -37,13 +38,13 @@ struct Files {
     has_read_ahead: bool,
 }
 
-static STEPS: Mutex<BTreeMap<TaskId, Files>> = Mutex::new(BTreeMap::new());
+static STEPS: Global<BTreeMap<TaskId, Files>> = Global::new(BTreeMap::new);
 /// The driver, if this is an actor that has been recovered and can have no output snapshots. Its threads may have
 /// changed files between its calls, where no input log would name them.
 pub static RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS: OnceLock<CallerId> = OnceLock::new();
 
 fn steps() -> MutexGuard<'static, BTreeMap<TaskId, Files>> {
-    STEPS.lock().unwrap_or_else(PoisonError::into_inner)
+    STEPS.lock()
 }
 
 /// A library's thread may be working for any of them. But a script's run of Tune or Train has a recovery of its own.
@@ -152,8 +153,8 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
         WriteMode::Afresh => false,
     };
     if let Some(driver) = RECOVERED_WITHOUT_OUTPUT_SNAPSHOTS.get().filter(|_| may_be_unnamed()) {
-        static WARNED: Mutex<BTreeSet<Identity>> = Mutex::new(BTreeSet::new());
-        let is_first = WARNED.lock().unwrap_or_else(PoisonError::into_inner).insert(file);
+        static WARNED: Global<BTreeSet<Identity>> = Global::new(BTreeSet::new);
+        let is_first = WARNED.lock().insert(file);
         is_first.then(|| warn_of_repeat(*driver, path));
     }
     let is_news = |input_log: &InputLog| {

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{XattrFlags, fgetxattr, flistxattr, flistxattr_query, fremovexattr, fsetxattr};
 use upwell_client::{Plain, Recorder, Worker};
+use upwell_interpose::Global;
 use upwell_protocol::ObjectId;
 
 use super::input_log::InputLog;
@@ -145,11 +146,11 @@ impl Lock {
     }
 }
 
-static LOCKS: Mutex<Vec<Lock>> = Mutex::new(Vec::new());
+static LOCKS: Global<Vec<Lock>> = Global::new(Vec::new);
 static HAS_LOCKS: AtomicBool = AtomicBool::new(false);
 
 fn locks() -> MutexGuard<'static, Vec<Lock>> {
-    LOCKS.lock().unwrap_or_else(PoisonError::into_inner)
+    LOCKS.lock()
 }
 
 pub fn has_locks() -> bool {
@@ -314,10 +315,10 @@ pub fn look(descriptor: RawFd, scope: Scope, may_be_own: bool, let_go: impl FnOn
 
 /// How long this process has waited for each reservation that still stood afterwards, or `None` if its work item has
 /// ended.
-static WAITS: Mutex<BTreeMap<ObjectId, Option<Duration>>> = Mutex::new(BTreeMap::new());
+static WAITS: Global<BTreeMap<ObjectId, Option<Duration>>> = Global::new(BTreeMap::new);
 
 fn waits() -> MutexGuard<'static, BTreeMap<ObjectId, Option<Duration>>> {
-    WAITS.lock().unwrap_or_else(PoisonError::into_inner)
+    WAITS.lock()
 }
 
 fn is_void(reservation: Reservation) -> bool {

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 use std::mem;
 use std::os::fd::RawFd;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use libc::{EOWNERDEAD, pthread_mutex_t};
-use upwell_interpose::exempt;
+use upwell_interpose::{Global, exempt};
 
 use super::reservations::{self, Finding, Scope};
 use super::{held, mutexes, opened, output_snapshots};
@@ -37,11 +37,11 @@ struct Tables {
     places: BTreeMap<usize, Option<(RawFd, u64)>>,
 }
 
-static TABLES: Mutex<Tables> = Mutex::new(Tables { descriptors: BTreeSet::new(), places: BTreeMap::new() });
+static TABLES: Global<Tables> = Global::new(|| Tables { descriptors: BTreeSet::new(), places: BTreeMap::new() });
 static HAS_TABLES: AtomicBool = AtomicBool::new(false);
 
 fn tables() -> MutexGuard<'static, Tables> {
-    TABLES.lock().unwrap_or_else(PoisonError::into_inner)
+    TABLES.lock()
 }
 
 /// Native code has locked a part of this file.

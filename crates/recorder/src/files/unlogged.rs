@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::fd::RawFd;
 use std::path::Path;
+use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use upwell_interpose::Syscall;
+use upwell_interpose::{Global, Syscall};
 
 use super::calls::{self, PathArgument};
 use super::repeats::{self, WriteMode};
@@ -20,10 +20,10 @@ use super::{barrier, held, native, opened, output_snapshots, sessions};
 static HAS_READ: AtomicBool = AtomicBool::new(false);
 /// The descriptors that are being written afresh. An output snapshot goes ahead of closing one, since others may write
 /// there next.
-static AUTHORS: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
+static AUTHORS: Global<BTreeSet<RawFd>> = Global::new(BTreeSet::new);
 
 fn authors() -> MutexGuard<'static, BTreeSet<RawFd>> {
-    AUTHORS.lock().unwrap_or_else(PoisonError::into_inner)
+    AUTHORS.lock()
 }
 
 pub fn note_read() {

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::MutexGuard;
 
+use upwell_interpose::Global;
 use upwell_snapshot::WatchedWrite;
 
 use super::held;
@@ -12,11 +13,11 @@ use super::held;
 /// By thread, each with whether the kernel has been asked to open it.
 type Writes = BTreeMap<libc::pthread_t, (WatchedWrite, bool)>;
 
-static WRITES: Mutex<Writes> = Mutex::new(BTreeMap::new());
+static WRITES: Global<Writes> = Global::new(BTreeMap::new);
 
 fn writes() -> (MutexGuard<'static, Writes>, libc::pthread_t) {
     // SAFETY: it only reads the thread's pointer.
-    (WRITES.lock().unwrap_or_else(PoisonError::into_inner), unsafe { libc::pthread_self() })
+    (WRITES.lock(), unsafe { libc::pthread_self() })
 }
 
 /// Ahead of an opening for writing.

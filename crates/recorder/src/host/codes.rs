@@ -1,19 +1,19 @@
 //! What has been found out about each code object. The lock is only held with the interpreter's, and runs no Python.
 
-use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
 use rustc_hash::FxHashMap;
+use upwell_interpose::Global;
 
 const MAX_CODES: usize = 4096;
 
 /// By the address of the code, which is kept alive.
 type ByAddress<T> = FxHashMap<usize, (T, Py<PyAny>)>;
 
-pub(crate) struct CodeFacts<T>(Mutex<Option<ByAddress<T>>>);
+pub(crate) struct CodeFacts<T>(Global<Option<ByAddress<T>>>);
 
 impl<T: Clone> CodeFacts<T> {
     pub const fn new() -> Self {
-        CodeFacts(Mutex::new(None))
+        CodeFacts(Global::new(|| None))
     }
 
     /// `find` is given the frame's code, unless that is known.

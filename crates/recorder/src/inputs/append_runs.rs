@@ -11,11 +11,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use upwell_client::Mutex;
 use upwell_client::{Entry, Handed, Handover, Recorder, Site, identify, pickle_opcodes as op};
-use upwell_interpose::{Exemption, exempt};
+use upwell_interpose::{Exemption, Global, exempt};
 use upwell_protocol::TaskId;
 use upwell_protocol::appends::FileId;
 use upwell_protocol::session::InputStream;
@@ -40,10 +40,10 @@ const MAX_JOINED_BYTES: usize = 2 << 10;
 static EPOCH: AtomicU64 = AtomicU64::new(1);
 
 // These locks are only held with the interpreter's, and no Python runs meanwhile.
-static PERMITTED: Mutex<BTreeMap<RawFd, Py<AppendRun>>> = Mutex::new(BTreeMap::new());
+static PERMITTED: Global<BTreeMap<RawFd, Py<AppendRun>>> = Global::new(BTreeMap::new);
 /// What has been appended to logs since Python last asked.
-static LINES: Mutex<Vec<Lines>> = Mutex::new(Vec::new());
-static OF_STEP: Mutex<OfStep> = Mutex::new(OfStep::new(None));
+static LINES: Global<Vec<Lines>> = Global::new(Vec::new);
+static OF_STEP: Global<OfStep> = Global::new(|| OfStep::new(None));
 
 /// Writes that followed one another.
 struct Lines {

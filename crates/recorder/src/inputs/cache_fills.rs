@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 
 use pyo3::{ffi, prelude::*};
 use upwell_client::tally;
+use upwell_interpose::per_thread;
 
 /// Later results of one cache are reported only if they rest on an input.
 const MAX_REPORTED: isize = 16;
@@ -26,7 +27,7 @@ struct Watch {
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
-thread_local! {
+per_thread! {
     static IS_REPORTING: Cell<bool> = const { Cell::new(false) };
 }
 

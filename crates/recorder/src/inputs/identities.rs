@@ -4,12 +4,12 @@
 //! The numbers are kept beside the objects, until their memory is freed.
 
 use std::ffi::{CStr, c_int, c_ulong, c_void};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering::Relaxed};
-use std::sync::{LazyLock, OnceLock};
 
-use parking_lot::Mutex;
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client::Site;
+use upwell_interpose::Global;
 use upwell_protocol::{Map, Set};
 
 use super::{recorder, reprs};
@@ -27,7 +27,7 @@ const MAX_DEPTH: usize = 4;
 const BUCKETS: usize = 1 << 14;
 
 /// By the address of the object's block of memory.
-static NUMBERS: LazyLock<Mutex<Map<usize, isize>>> = LazyLock::new(Mutex::default);
+static NUMBERS: Global<Map<usize, isize>> = Global::new(Default::default);
 /// How many of those addresses fall in each bucket. Nearly every block that is freed is seen here to have no number.
 static COUNTS: [AtomicU32; BUCKETS] = [const { AtomicU32::new(0) }; BUCKETS];
 static ORIGINALS: OnceLock<Originals> = OnceLock::new();

@@ -2,11 +2,10 @@
 //!
 //! Until a restore that is its address. No two living objects have the same.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
+use upwell_interpose::Global;
 use upwell_protocol::{Map, Set};
 
 #[derive(Default)]
@@ -15,7 +14,7 @@ struct Told {
     taken: Set<usize>,
 }
 
-static TOLD: LazyLock<Mutex<Told>> = LazyLock::new(Mutex::default);
+static TOLD: Global<Told> = Global::new(Default::default);
 static ARE_KEPT: AtomicBool = AtomicBool::new(false);
 
 #[pyclass(frozen, module = "upwell._native")]

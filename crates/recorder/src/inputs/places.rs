@@ -1,8 +1,8 @@
 //! Remembers what has been worked out for a place in the Python code, such as the site of an input that is read there.
 
-use parking_lot::Mutex;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern, prelude::*};
+use upwell_client::Mutex;
 use upwell_protocol::Map;
 
 /// Code that is compiled again and again would otherwise be kept for ever.

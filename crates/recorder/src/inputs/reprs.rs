@@ -3,11 +3,10 @@
 //! An object keeps the one that it has shown. That is its own, unless it has been through a replay.
 
 use std::ffi::{CStr, c_void};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::OnceLock;
 
-use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
-use upwell_interpose::Exemption;
+use upwell_interpose::{Exemption, Global};
 use upwell_protocol::{Map, Set};
 
 use super::identities::{block_of, site_of_object, watch_block};
@@ -23,7 +22,7 @@ struct Shown {
     taken: Set<usize>,
 }
 
-static SHOWN: LazyLock<Mutex<Shown>> = LazyLock::new(Mutex::default);
+static SHOWN: Global<Shown> = Global::new(Default::default);
 static OF_OBJECTS: OnceLock<ffi::reprfunc> = OnceLock::new();
 static OF_FUNCTIONS: OnceLock<ffi::reprfunc> = OnceLock::new();
 

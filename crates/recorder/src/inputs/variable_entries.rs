@@ -1,9 +1,7 @@
 //! How the value of an environment variable goes into the log. Any may be a secret, so only a plain setting is readable.
 
-use std::sync::LazyLock;
-
-use parking_lot::Mutex;
 use upwell_client::Site;
+use upwell_interpose::Global;
 use upwell_link::sealing;
 use upwell_protocol::{Map, codec};
 
@@ -35,7 +33,7 @@ const MAX_DIGITS: usize = 10;
 type Sealed = (u16, Vec<u8>, Vec<u8>);
 
 /// By value, since sealing takes a request to the node.
-static SEALED_ENTRIES: LazyLock<Mutex<Map<Vec<u8>, Vec<u8>>>> = LazyLock::new(Mutex::default);
+static SEALED_ENTRIES: Global<Map<Vec<u8>, Vec<u8>>> = Global::new(Default::default);
 
 pub enum Past {
     Same,

@@ -8,13 +8,11 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::sync::LazyLock;
 
-use parking_lot::Mutex;
 use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client::{Recorder, Site, TaskContext, span};
-use upwell_interpose::exempt;
+use upwell_interpose::{Global, exempt};
 use upwell_protocol::session::Warning;
 use upwell_protocol::{Map, Set, TaskId};
 
@@ -32,11 +30,11 @@ type Value = Option<&'static CStr>;
 type ByStep = Map<Option<TaskId>, Value>;
 
 /// What earlier attempts read, by name, where this process has something else.
-static FORMER: LazyLock<Mutex<Map<Vec<u8>, ByStep>>> = LazyLock::new(Mutex::default);
-static SET_BY_PROGRAM: LazyLock<Mutex<Set<Vec<u8>>>> = LazyLock::new(Mutex::default);
+static FORMER: Global<Map<Vec<u8>, ByStep>> = Global::new(Default::default);
+static SET_BY_PROGRAM: Global<Set<Vec<u8>>> = Global::new(Default::default);
 /// The names that the program has looked up in the latest span to do so, and of which it was shown the present values.
 /// To look one up again is no news.
-static SETTLED: LazyLock<Mutex<(u64, Set<Vec<u8>>)>> = LazyLock::new(Mutex::default);
+static SETTLED: Global<(u64, Set<Vec<u8>>)> = Global::new(Default::default);
 
 fn site_of(name: &[u8]) -> Site {
     Site::of(&("variable", name))

@@ -3,9 +3,9 @@
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
-use parking_lot::Mutex;
+use upwell_interpose::Global;
 
-static DUE: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+static DUE: Global<Vec<PathBuf>> = Global::new(Vec::new);
 
 /// Returns whether the last ones were still due.
 pub fn set_due(flags: Vec<PathBuf>) -> bool {

@@ -8,7 +8,7 @@ use std::process;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
-use upwell_interpose::Syscall;
+use upwell_interpose::{Syscall, per_thread};
 use upwell_snapshot::thread_ids;
 
 const PATH_BYTES: usize = 128;
@@ -19,7 +19,7 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 /// In a fork it is still the restored process that is meant.
 static PRESENT: AtomicU32 = AtomicU32::new(0);
 
-thread_local! {
+per_thread! {
     static PATH: RefCell<[u8; PATH_BYTES]> = const { RefCell::new([0; PATH_BYTES]) };
 }
 

@@ -5,8 +5,8 @@ use std::mem::transmute;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
 use pyo3::{ffi, intern, prelude::*};
+use upwell_client::Mutex;
 use upwell_protocol::Map;
 
 use super::output_gate;

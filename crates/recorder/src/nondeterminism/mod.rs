@@ -34,9 +34,9 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use upwell_client::Outgoing;
+use upwell_interpose::{Global, per_thread};
 use upwell_protocol::Digest;
 
 use self::addresses::Address;
@@ -51,17 +51,17 @@ const MAX_SHOWN: usize = 4096;
 static IS_NOTED: AtomicBool = AtomicBool::new(false);
 /// The lasting addresses that have been given away, each with whether an image has been taken since.
 /// If so a replay has the same one, and it is nondeterminism no more. The lock is only held with the interpreter's.
-static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+static SHOWN: Global<BTreeMap<u64, bool>> = Global::new(BTreeMap::new);
 /// A finalizer has made a call while the collector ran. That would run at other moments in a replay.
 static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
 /// Since the last reply, the user's `unrecorded` has been watched for secrets, and may have read one.
 static WAS_WATCHED: AtomicBool = AtomicBool::new(false);
 static HAS_SECRETS: AtomicBool = AtomicBool::new(false);
 static HAS_LOOKED: AtomicBool = AtomicBool::new(false);
-static BEFORE_OUTPUT: Mutex<Option<Py<PyAny>>> = Mutex::new(None);
+static BEFORE_OUTPUT: Global<Option<Py<PyAny>>> = Global::new(|| None);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
-thread_local! {
+per_thread! {
     static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
     /// Its calls are no outputs of the work item's. If they waited for appends, those would wait for an output
     /// snapshot, and that for its image.

@@ -6,8 +6,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
+use upwell_interpose::{Global, per_thread};
 
 use crate::task_turns;
 
@@ -18,9 +18,9 @@ static HAS_RACED: AtomicBool = AtomicBool::new(false);
 static HAS_EVER_RACED: AtomicBool = AtomicBool::new(false);
 /// Each with the processor time that it had used when it was last found asleep. The lock is only held with the
 /// interpreter's, which a thread needs in order to end.
-static THREADS: Mutex<BTreeMap<libc::pthread_t, Option<CpuTime>>> = Mutex::new(BTreeMap::new());
+static THREADS: Global<BTreeMap<libc::pthread_t, Option<CpuTime>>> = Global::new(BTreeMap::new);
 
-thread_local! {
+per_thread! {
     static IS_WAITER: Cell<bool> = const { Cell::new(false) };
 }
 

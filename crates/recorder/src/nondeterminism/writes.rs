@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
+use upwell_interpose::Global;
 
 const MAX_PATHS: usize = 32;
 const PATH_BYTES: usize = 1024;
@@ -38,8 +38,8 @@ struct Files {
     latest: [File; MAX_PATHS],
 }
 
-static FILES: Mutex<Files> =
-    Mutex::new(Files { count: 0, latest: [File { change: None, length: 0, name: [0; PATH_BYTES] }; MAX_PATHS] });
+static FILES: Global<Files> =
+    Global::new(|| Files { count: 0, latest: [File { change: None, length: 0, name: [0; PATH_BYTES] }; MAX_PATHS] });
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 /// This process, if its task has updated a file. A fork has no step to save.

@@ -10,12 +10,13 @@ pub mod waits;
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use pyo3::sync::MutexExt;
 use pyo3::{ffi, prelude::*};
+use upwell_interpose::{Global, ThreadEnd, per_thread};
 
 use self::schedule::{Name, Schedule, Verdict};
 use self::waits::Awaited;
@@ -28,9 +29,9 @@ const TICK: Duration = Duration::from_millis(100);
 static ARE_ON: AtomicBool = AtomicBool::new(false);
 /// How often they have begun in this process.
 static ERA: AtomicU64 = AtomicU64::new(0);
-static SCHEDULE: Mutex<Option<Schedule>> = Mutex::new(None);
+static SCHEDULE: Global<Option<Schedule>> = Global::new(|| None);
 
-thread_local! {
+per_thread! {
     static MEMBER: Member = const { Member(Cell::new(None)) };
     /// It is in a `get` or a `wait`, and hands over if that has to sleep.
     static IS_READING: Cell<bool> = const { Cell::new(false) };
@@ -40,15 +41,13 @@ thread_local! {
 struct Member(Cell<Option<(u64, Name)>>);
 
 /// A thread keeps its last turn until the interpreter has let go of it, so that `join` and `is_alive` are repeatable.
-impl Drop for Member {
-    fn drop(&mut self) {
-        if let Some(name) = self.name().filter(|_| are_on())
-            && let Some(schedule) = SCHEDULE.lock().unwrap_or_else(PoisonError::into_inner).as_mut()
-        {
-            schedule.remove(name);
-        }
+static LAST_TURN: ThreadEnd = ThreadEnd::new(|| {
+    if let Some(name) = MEMBER.with(Member::name).filter(|_| are_on())
+        && let Some(schedule) = SCHEDULE.lock().as_mut()
+    {
+        schedule.remove(name);
     }
-}
+});
 
 impl Member {
     fn name(&self) -> Option<Name> {
@@ -62,7 +61,7 @@ pub fn are_on() -> bool {
 
 fn lock(py: Python) -> MutexGuard<'static, Option<Schedule>> {
     crate::restored_threads::wait(py);
-    SCHEDULE.lock_py_attached(py).unwrap_or_else(PoisonError::into_inner)
+    SCHEDULE.mutex().lock_py_attached(py).unwrap_or_else(PoisonError::into_inner)
 }
 
 fn with_schedule<T>(py: Python, work: impl FnOnce(&mut Schedule) -> T) -> Option<T> {
@@ -74,7 +73,9 @@ fn name_at_point() -> Option<Name> {
     let (_, input_stream) = recorder()?.reader().filter(|_| !Races::is_collecting())?;
     MEMBER.with(|member| {
         let name = member.name().unwrap_or(input_stream.id);
-        member.0.set(Some((ERA.load(Relaxed), name)));
+        if member.0.replace(Some((ERA.load(Relaxed), name))).is_none() {
+            LAST_TURN.expect();
+        }
         Some(name)
     })
 }

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyTuple};
+use upwell_interpose::per_thread;
 
 use super::{TICK, are_on, name_at_point, take_turn};
 use crate::host::call_or_stay;
 
-thread_local! {
+per_thread! {
     static IS_IN_REAL_WAIT: Cell<bool> = const { Cell::new(false) };
 }
 

@@ -7,7 +7,6 @@ use std::fs;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use libc::*;
 use upwell_interpose::Syscall;
@@ -124,7 +123,8 @@ const BY_PROCESS: [(c_long, &[Argument]); 27] = [
 /// The first holds only changes. The second holds all uses of paths and PIDs, for a work item whose files may be displaced
 /// or whose former PID may be given to a command.
 /// The third holds only signals, where nothing is saved.
-pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
+#[allow(clippy::disallowed_types, reason = "it is made as the worker starts")]
+pub static FILTERS: std::sync::LazyLock<[Filter; 3]> = std::sync::LazyLock::new(|| {
     let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
         let flags = arguments.iter().position(|it| *it == OpenFlags);
         (*number, flags.map_or(Condition::Always, |place| Condition::HasAnyBit(place, CHANGING_FLAGS as u32)))

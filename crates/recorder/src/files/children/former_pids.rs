@@ -2,17 +2,18 @@
 //! has it now. It may then mean either, so no call is made by it.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::MutexGuard;
 
+use upwell_interpose::Global;
 use upwell_link::supervisor::{Answer, HeldCall};
 
 use super::calls;
 
 /// Those that a replay has been told. The ones of the processes that this is an image of are known anyway.
-static TOLD: Mutex<Vec<i32>> = Mutex::new(Vec::new());
+static TOLD: Global<Vec<i32>> = Global::new(Vec::new);
 
 pub fn told() -> MutexGuard<'static, Vec<i32>> {
-    TOLD.lock().unwrap_or_else(PoisonError::into_inner)
+    TOLD.lock()
 }
 
 #[derive(PartialEq)]

@@ -18,12 +18,13 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawF
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
 use std::{io, mem};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use upwell_interpose::{Global, per_thread};
 use upwell_link::supervisor::{self, Link};
 
 use super::child_changes::News;
@@ -58,7 +59,7 @@ static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
 static SAVES_NOTHING: AtomicBool = AtomicBool::new(false);
 static MAY_BE_DISPLACED: AtomicBool = AtomicBool::new(false);
 
-thread_local! {
+per_thread! {
     /// That which this thread is about to start.
     static COMMAND: Cell<u64> = const { Cell::new(UNNAMED) };
 }
@@ -82,7 +83,7 @@ fn adopt(link: &OwnedFd) -> io::Result<()> {
         // SAFETY: the number is this module's, and a restore has only kept it.
         number => _ = unsafe { libc::dup3(link.as_raw_fd(), number, libc::O_CLOEXEC) },
     }
-    LazyLock::force(&calls::FILTERS);
+    _ = calls::FILTERS.len();
     LINKED_IN.store(held::this_process(), SeqCst);
     Ok(())
 }
@@ -151,9 +152,9 @@ fn note_lack_of_output_snapshot() {
 fn tell_listener(news: News) {
     const TIMEOUT: Duration = Duration::from_secs(2);
     /// The last thread's. News that has been given up on is still heard ahead of the next.
-    static HEARD: Mutex<Weak<()>> = Mutex::new(Weak::new());
+    static HEARD: Global<Weak<()>> = Global::new(Weak::new);
     let ((done, is_done), unheard) = (mpsc::channel::<()>(), Arc::new(()));
-    let earlier = mem::replace(&mut *HEARD.lock().unwrap_or_else(PoisonError::into_inner), Arc::downgrade(&unheard));
+    let earlier = mem::replace(&mut *HEARD.lock(), Arc::downgrade(&unheard));
     _ = thread::Builder::new().name("upwell-children".into()).spawn(move || {
         upwell_interpose::adopt_thread();
         while earlier.strong_count() > 0 {

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use upwell_client::{Worker, write_lease};
+use upwell_interpose::Global;
 use upwell_link::supervisor::{Answer, HeldCall, Link};
 use upwell_snapshot::incarnation;
 
@@ -86,10 +87,10 @@ const NEW: State = State {
 };
 
 /// It is locked only with the turn to pause.
-static STATE: Mutex<State> = Mutex::new(NEW);
+static STATE: Global<State> = Global::new(|| NEW);
 
 fn state() -> MutexGuard<'static, State> {
-    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+    STATE.lock()
 }
 
 pub fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {

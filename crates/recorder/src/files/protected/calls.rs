@@ -4,15 +4,14 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::{fs, mem, thread};
 
 use libc::*;
-use upwell_interpose::{Effect, Syscall, read_memory};
+use upwell_interpose::{Effect, Global, Syscall, read_memory};
 
 use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
-use super::{IS_OPEN, STATE, State, admit, faults, lock, spans, this_thread, with_state};
+use super::{IS_OPEN, STATE, State, admit, faults, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::input_log::fill;
 use crate::files::{children, held, native, opened, output_snapshots};
@@ -24,7 +23,7 @@ const DEVICE: pthread_t = 0;
 
 static HAS_PINS: AtomicBool = AtomicBool::new(false);
 /// The addresses that each thread's instruction is storing to, while that is run alone.
-static STEPS: Mutex<Vec<(pthread_t, usize)>> = Mutex::new(Vec::new());
+static STEPS: Global<Vec<(pthread_t, usize)>> = Global::new(Vec::new);
 /// The descriptor by which the program last took a lock, and whether it has stored since.
 static LOCKED: AtomicI32 = AtomicI32::new(-1);
 static HAS_STORED: AtomicBool = AtomicBool::new(false);
@@ -94,12 +93,12 @@ fn begin_store(address: usize) -> i64 {
     if with_state(let_store) != Some(true) {
         return faults::GO_ON;
     }
-    lock(&STEPS).push((this_thread(), address));
+    STEPS.lock().push((this_thread(), address));
     faults::STEP
 }
 
 fn end_step() -> i64 {
-    let steps: Vec<_> = lock(&STEPS).extract_if(.., |it| it.0 == this_thread()).collect();
+    let steps: Vec<_> = STEPS.lock().extract_if(.., |it| it.0 == this_thread()).collect();
     steps.iter().for_each(|&(_, address)| _ = with_state(|state| state.file_at(address)?.end_step(address)));
     if steps.is_empty() { 0 } else { faults::GO_ON }
 }
@@ -116,7 +115,7 @@ fn set_action(signal: c_int, new: usize, old: usize) -> Option<i64> {
 /// The thread's last call is over. The C library may make this one with its allocator's lock held, so it may not wait.
 pub fn pass_call(is_input: bool) {
     if HAS_PINS.load(SeqCst) || (is_input && IS_OPEN.load(SeqCst)) {
-        let mut guard = (0..MAX_YIELDS).find_map(|_| STATE.try_lock().inspect_err(|_| thread::yield_now()).ok());
+        let mut guard = (0..MAX_YIELDS).find_map(|_| STATE.try_lock().or_else(|| (thread::yield_now(), None).1));
         if let Some(state) = guard.as_deref_mut().and_then(Option::as_mut) {
             state.files.values_mut().for_each(|it| it.unpin(this_thread()));
             HAS_PINS.store(state.files.values().flat_map(|it| &it.pins).any(|it| it.0 != DEVICE), SeqCst);

@@ -21,14 +21,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 use std::time::{Duration, Instant};
 use std::{mem, ptr, thread};
 
 use libc::pthread_t;
 use upwell_client::{Site, write_lease};
 use upwell_files::entries::{Entry, Outcome};
+use upwell_interpose::Global;
 use upwell_snapshot::Declined;
 
 use self::blocks::{Identity, MappedFile, Originals};
@@ -78,20 +79,16 @@ struct State {
     fence: fence::Fence,
 }
 
-static STATE: Mutex<Option<State>> = Mutex::new(None);
+static STATE: Global<Option<State>> = Global::new(|| None);
 static IS_OPEN: AtomicBool = AtomicBool::new(false);
 /// It is held from a store's fault until its blocks are open.
-static TURN: Mutex<()> = Mutex::new(());
+static TURN: Global<()> = Global::new(|| ());
 /// The state, for as long as a capture holds its lock.
 static CAPTURED: AtomicPtr<State> = AtomicPtr::new(ptr::null_mut());
 
 /// Its holder waits for no other thread, and never uses the session.
 fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
-    work(lock(&STATE).get_or_insert_default())
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+    work(STATE.lock().get_or_insert_default())
 }
 
 fn this_thread() -> pthread_t {
@@ -187,7 +184,7 @@ pub fn is_protected(path: &Path) -> bool {
 
 /// Whether a thread may store with no further save, or is about to be let.
 pub fn may_be_storing() -> bool {
-    let is_any_waiting = || STATE.try_lock().map_or(true, |it| it.as_ref().is_some_and(|it| !it.waiting.is_empty()));
+    let is_any_waiting = || STATE.try_lock().is_none_or(|it| it.as_ref().is_some_and(|it| !it.waiting.is_empty()));
     IS_OPEN.load(SeqCst) || is_any_waiting()
 }
 
@@ -226,7 +223,7 @@ fn admit(wanted: Range<usize>) -> bool {
         return true;
     }
     let _covering = held::Covering::begin();
-    let _turn = TURN.try_lock().unwrap_or_else(|_| output_snapshots::without_interpreter(|| lock(&TURN)));
+    let _turn = TURN.try_lock().unwrap_or_else(|| output_snapshots::without_interpreter(|| TURN.lock()));
     if !with_state(is_ready) {
         save_and_open(&wanted);
     }

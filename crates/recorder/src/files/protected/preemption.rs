@@ -31,7 +31,7 @@ pub fn handle_wait(has_timed_out: bool, is_engines: impl FnOnce() -> bool) -> bo
     if !has_timed_out || !spans::has_any() || spans::is_in_fork() {
         return has_timed_out;
     }
-    let Ok(mut guard) = STATE.try_lock() else { return false };
+    let Some(mut guard) = STATE.try_lock() else { return false };
     let Some(state) = guard.as_mut() else { return true };
     let (is_behind, awaits_output_snapshot) =
         (state.has_restored_views && !state.behind.is_empty(), !state.waiting.is_empty());

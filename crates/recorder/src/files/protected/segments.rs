@@ -5,16 +5,16 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use std::{mem, thread};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use upwell_client::{Clock, Recorder};
+use upwell_interpose::Global;
 use upwell_protocol::CallerId;
 
-use super::{lock, spans};
+use super::spans;
 use crate::files::{held, is_own, output_snapshots, repeats};
 
 const ASKED: &str = "user.upwell.asked";
@@ -33,8 +33,8 @@ const NO_OUTPUT_SNAPSHOTS: &str = "A task or actor that can have no output snaps
     to which others store. If its machine dies, what they have stored since its last reply is lost. Have an actor \
     with no GPU and no `__upwell_save__` make it.";
 
-static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+static CARRIED: Global<BTreeSet<PathBuf>> = Global::new(BTreeSet::new);
+static UNSAVED: Global<BTreeSet<PathBuf>> = Global::new(BTreeSet::new);
 static HAS_UNSAVED: AtomicBool = AtomicBool::new(false);
 
 pub fn is_one(path: &Path) -> bool {
@@ -75,7 +75,7 @@ pub fn carry(path: PathBuf) {
     if upwell_interpose::is_up() && !spans::is_in_fork() && output_snapshots::gate().is_some() {
         note_look(&path, Clock::Wall.real_ns());
         let driver = Recorder(crate::inputs::session()).driver();
-        let (mut carried, serve) = (lock(&CARRIED), move || serve(driver));
+        let (mut carried, serve) = (CARRIED.lock(), move || serve(driver));
         if !carried.is_empty() || thread::Builder::new().name("upwell-segments".into()).spawn(serve).is_ok() {
             carried.insert(path);
         }
@@ -87,7 +87,7 @@ fn serve(driver: Option<CallerId>) {
     let (mut gap, mut has_warned) = (IDLE_GAP, false);
     loop {
         thread::sleep(gap);
-        let (now_ns, mut carried) = (Clock::Wall.real_ns(), lock(&CARRIED));
+        let (now_ns, mut carried) = (Clock::Wall.real_ns(), CARRIED.lock());
         carried.extract_if(.., |it| !it.exists() || !is_own(it)).for_each(|it| write(&it, LOOKED, 0));
         if carried.is_empty() {
             return;
@@ -109,8 +109,8 @@ fn serve(driver: Option<CallerId>) {
 }
 
 pub fn note_store(path: &PathBuf) {
-    if !lock(&CARRIED).contains(path) {
-        lock(&UNSAVED).insert(path.clone());
+    if !CARRIED.lock().contains(path) {
+        UNSAVED.lock().insert(path.clone());
         HAS_UNSAVED.store(true, SeqCst);
     }
 }
@@ -120,18 +120,18 @@ pub fn await_makers() {
     if !HAS_UNSAVED.load(SeqCst) || spans::is_in_fork() {
         return;
     }
-    static TURN: Mutex<()> = Mutex::new(());
+    static TURN: Global<()> = Global::new(|| ());
     let _covering = held::Covering::begin();
     output_snapshots::without_interpreter(|| {
-        let (_turn, asked_ns) = (lock(&TURN), Clock::Wall.real_ns());
-        let paths = mem::take(&mut *lock(&UNSAVED));
+        let (_turn, asked_ns) = (TURN.lock(), Clock::Wall.real_ns());
+        let paths = mem::take(&mut *UNSAVED.lock());
         for path in &paths {
             while read(path, SAVED) < asked_ns && has_maker(path) {
                 (read(path, ASKED) < asked_ns).then(|| write(path, ASKED, asked_ns));
                 thread::sleep(BUSY_GAP);
             }
         }
-        let unsaved = lock(&UNSAVED);
+        let unsaved = UNSAVED.lock();
         HAS_UNSAVED.store(!unsaved.is_empty(), SeqCst);
     });
 }

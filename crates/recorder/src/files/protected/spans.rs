@@ -86,7 +86,7 @@ pub fn is_in_fork() -> bool {
 /// A child's stores are not seen to.
 pub fn lift_in_forks() {
     extern "C" fn lift() {
-        if let Ok(state) = super::STATE.try_lock()
+        if let Some(state) = super::STATE.try_lock()
             && !is_in_fork()
         {
             state.iter().flat_map(|it| it.files.values()).for_each(super::lent_views::borrow);

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::{fs, slice};
 
-use parking_lot::Mutex;
+use upwell_interpose::Global;
 
 use self::search::Code;
 
@@ -21,7 +21,7 @@ static LOADS: AtomicU64 = AtomicU64::new(0);
 /// The user's code has such an instruction, or may have, where it can have no breakpoint.
 static IS_BLIND: AtomicBool = AtomicBool::new(false);
 /// The lock is only held with the interpreter's.
-static SEARCHED: Mutex<Searched> = Mutex::new(Searched { libraries: Vec::new(), unloads: 0 });
+static SEARCHED: Global<Searched> = Global::new(|| Searched { libraries: Vec::new(), unloads: 0 });
 
 struct Searched {
     libraries: Vec<Library>,

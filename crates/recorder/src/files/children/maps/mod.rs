@@ -14,12 +14,12 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, ptr};
 
-use upwell_interpose::exempt;
+use upwell_interpose::{Global, exempt};
 use upwell_link::supervisor::{Answer, HeldCall};
 use upwell_snapshot::{Declined, Hold, Options, incarnation};
 
@@ -85,7 +85,7 @@ struct State {
 }
 
 /// Its holder may take the turn to pause, and makes only exempt calls.
-static STATE: Mutex<State> = Mutex::new(State {
+static STATE: Global<State> = Global::new(|| State {
     files: Vec::new(),
     permit: None,
     period: LEAST_PERIOD,
@@ -104,7 +104,7 @@ static MAY_BE_KILLED: AtomicBool = AtomicBool::new(true);
 static THREAD: OnceLock<Thread> = OnceLock::new();
 
 fn lock() -> MutexGuard<'static, State> {
-    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+    STATE.lock()
 }
 
 fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {

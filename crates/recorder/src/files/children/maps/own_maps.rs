@@ -5,18 +5,20 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{MutexGuard, Once};
 use std::{io, ptr};
+
+use upwell_interpose::Global;
 
 use super::PAGE_BYTES;
 
 /// Each with the descriptor that goes with it, if any.
 type Spans = Vec<(Range<usize>, Option<RawFd>)>;
 
-static SPANS: Mutex<Spans> = Mutex::new(Vec::new());
+static SPANS: Global<Spans> = Global::new(Vec::new);
 
 fn spans() -> MutexGuard<'static, Spans> {
-    SPANS.lock().unwrap_or_else(PoisonError::into_inner)
+    SPANS.lock()
 }
 
 fn release((span, descriptor): (Range<usize>, Option<RawFd>)) {

@@ -312,7 +312,7 @@ pub fn go_ahead_of(call: &Syscall) -> Option<()> {
         if call.number == libc::SYS_mmap { call.arguments[4] } else { is_read.then_some(call.arguments[0])? };
     let status = fstat(opened::borrow(RawFd::try_from(descriptor).ok()?)).ok()?;
     (status.st_mode & libc::S_IFMT == libc::S_IFREG && status.st_size > 0).then_some(())?;
-    let mut state = (0..MAX_TICKS).find_map(|_| STATE.try_lock().inspect_err(|_| thread::sleep(TICK)).ok())?;
+    let mut state = (0..MAX_TICKS).find_map(|_| STATE.try_lock().or_else(|| (thread::sleep(TICK), None).1))?;
     (state.life == incarnation()).then_some(())?;
     state.files.iter_mut().find(|it| it.inode == status.st_ino).map(|it| _ = it.publish())
 }
