@@ -45,10 +45,32 @@ A first run gave 3 to 4 s for 20 packages, which looked like a node's timeout. I
 
 - A stub's receipt first listed no files, so uv left each in place, and the node's version passed for the one that had been installed over it. Only a test of an upgrade showed that.
 - `uv run SCRIPT` looks for its project beside the script, and so found Upwell's own. Workers are given `UV_PROJECT=.`.
-- uv reads none of pip's settings. With `pip`, a private index in `pip.conf` would have been passed over for the public one, so those settings are handed on.
+- That pip's settings could be handed on to uv. See below.
 - A lock's `legs==1.0` also matches `1.0+cu128`, and uv prefers that. So a second machine had another build once the index had gained one. Pins are now `===`.
 - With both `pip` and a `py_executable` that has packages of its own, the packages were installed and silently unseen. To put them on its path would mix two sets of versions, and an inherited `pip` is no mistake, so it now warns.
 
+## pip means pip
+
+Testers of 0.3.0 wrote sixteen programs that failed. Nine came from having uv stand in for pip, and three from a lock that named only versions.
+
+| Option | Why not |
+|---|---|
+| Translate more of pip's settings | Each of the nine needed a rule of its own, and pip has about sixty options |
+| pip resolves by `--dry-run --report`, and uv installs those URLs | The download needs pip's passwords, certificates and trusted hosts again |
+| `pip wheel`, and uv installs the files | It takes no account of what the node has, and refuses `pip install`'s options |
+| **pip runs in the draft** | Chosen. It sees the node's packages by itself, so it needs no stubs. The translation is deleted |
+
+Three things had to be done by hand. pip writes its Python's full path into each script, so that is replaced as the draft is published. It hides a folder from an isolated build only if a `.pth` file has that on a line of its own.
+And only its output says which packages it has kept, so `--quiet` is taken away. A first try read that from `--log`, with which pip no longer prints why a build has failed.
+
+**A lock has a digest of each package's installed files,** which works alike for pip and uv. A wheel's own hash would not: uv reports none. Other machines build nothing, so no file is run before it has been compared.
+A user's `--hash` is handed on too, since it must also hold for a package that the first node had and another lacks.
+A second process that names the same packages used to build them again, under the first lock's name. It now takes the first one's files.
+
+**A failure stands only for the work that waited for it.** Having the lock's task retry would keep a mistyped index's user waiting for ten minutes, and pip does not tell an outage from a missing package.
+Having a scout retry would leave a lock that nothing durable holds. So whoever submits looks at its lock until that is made, and submits a new task 5 s after the one that failed.
+
 ## Left
 
-A program keeps a failure to lock, even one from a passing outage. A `py_executable` whose Python has a new folder each time, as `uv run --isolated` has, gets no snapshots. `upwell replay` puts the packages first on the path of its own Python, so a NumPy among them is not used. There is no `conda`.
+A `py_executable` whose Python has a new folder each time, as `uv run --isolated` has, gets no snapshots. `upwell replay` puts the packages first on the path of its own Python, so a NumPy among them is not used. There is no `conda`.
+A package that is the node's own is known by its version alone. An editable package lacks the files of its project that lie outside its packages' folders.

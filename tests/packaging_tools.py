@@ -11,6 +11,7 @@ import subprocess
 import tarfile
 import textwrap
 import threading
+import time
 import zipfile
 from pathlib import Path
 
@@ -81,7 +82,7 @@ def make_sdist(folder, name, backend=BACKEND):
     with tarfile.open(folder / f"{name}-1.0.tar.gz", "w:gz") as archive:
         for file, text in sources_of(name, backend).items():
             member = tarfile.TarInfo(f"{name}-1.0/{file}")
-            member.size = len(text)
+            member.size, member.mtime = len(text), time.time()
             archive.addfile(member, io.BytesIO(text.encode()))
 
 

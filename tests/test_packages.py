@@ -1,5 +1,6 @@
 """A `runtime_env`'s `pip`, `uv` and `py_executable`."""
 
+import contextlib
 import hashlib
 import importlib
 import json
@@ -189,7 +190,7 @@ def test_what_cannot_be_installed_is_an_error_for_each_task_and_actor_and_is_tri
     upwell.init(num_cpus=2)
     refs = [versions.options(runtime_env={"pip": ["nowhere"]}).remote() for _ in range(50)]
     for ref in refs:
-        with pytest.raises(RuntimeEnvSetupError, match="nowhere was not found"):
+        with pytest.raises(RuntimeEnvSetupError, match="No matching distribution found for nowhere"):
             upwell.get(ref)
     assert index.asked == ["/simple/nowhere/"]
     with pytest.raises(RuntimeEnvSetupError, match="this needs CUDA") as caught:
@@ -449,7 +450,11 @@ TRAIN = """
 def test_a_job_keeps_its_versions_when_all_its_machines_stop_and_lose_their_environments(machines, index, tmp_path):
     laptop = write_files(tmp_path / "laptop", {"train.py": TRAIN, "requirements.txt": "walker\n", "arms.txt": "arms\n"})
     refused = machines.run("submit", "--name=ppo", "--pip=nowhere", "train.py", cwd=laptop)
-    assert refused.returncode == 1 and "nowhere was not found" in refused.stderr and "Traceback" not in refused.stderr
+    assert (
+        refused.returncode == 1
+        and "No matching distribution found for nowhere" in refused.stderr
+        and "Traceback" not in refused.stderr
+    )
     submitted = machines.run("submit", "--name=ppo", "--pip=requirements.txt", "train.py", tmp_path / "go", cwd=laptop)
     assert submitted.returncode == 0, submitted.stderr
     shutil.rmtree(laptop)
@@ -536,8 +541,77 @@ def test_hashes_and_urls_hold_on_every_machine(machines, index, tmp_path):
         assert upwell.get(refs) == [[version]] * 3
     assert "/simple/eyes/" not in index.asked
     (tmp_path / "bad.txt").write_text(f"arms==1.0 --hash=sha256:{'0' * 64}")
-    with pytest.raises(RuntimeEnvSetupError, match=r"(?i)hash mismatch"):
+    with pytest.raises(RuntimeEnvSetupError, match="DO NOT MATCH THE HASHES"):
         versions_with({"pip": str(tmp_path / "bad.txt")})
+
+
+def given_by(installer, index, *packages):
+    return {installer: [f"--index-url {index.url}", *packages]}
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_a_wheel_that_an_index_has_replaced_is_refused_by_name_until_it_is_back(machines, index, installer):
+    def on(number):
+        return near(machines, number, versions, runtime_env=given_by(installer, index, "walker")).remote("legs")
+
+    upwell.init(machines.address.split(",")[0])
+    assert upwell.get(on(1)) == ["1.0"]
+    index.add("legs", "1.0", files={"legs/__init__.py": "VERSION = 'rebuilt'"})
+    with pytest.raises(RuntimeEnvSetupError, match=r"legs 1\.0 now has other files"):
+        upwell.get(on(2))
+    index.add("legs", "1.0")
+    assert upwell.get(on(3)) == ["1.0"]
+
+
+@pytest.mark.parametrize("installer", ["pip", "uv"])
+def test_all_who_name_a_folders_wheel_or_a_build_get_the_first_and_the_next_program_the_new(
+    machines, index, tmp_path, installer
+):
+    def build(stride):
+        make_wheel(tmp_path / "wheels", "eyes", "1.0", files={"eyes/__init__.py": f"VERSION = {stride}"})
+
+    runtime_env = given_by(installer, index, f"-f {tmp_path}/wheels", "eyes", "native")
+    ask = upwell.remote(lambda: (look("eyes"), importlib.import_module("native").library.stamp()))
+    ask_again = upwell.remote(lambda: upwell.get(ask.options(runtime_env=runtime_env).remote()))
+    make_sdist(index.folder, "native"), build(1)
+    with upwell.init(machines.address.split(",")[0]):
+        first = upwell.get(near(machines, 1, ask, runtime_env=runtime_env).remote())
+        build(2)
+        assert first[0] == [1]
+        assert upwell.get([near(machines, number, ask_again).remote() for number in (2, 3)]) == [first] * 2
+    with upwell.init(machines.address.split(",")[0]):
+        assert upwell.get(near(machines, 1, ask, runtime_env=runtime_env).remote())[0] == [2]
+
+
+def test_a_programs_own_packages_are_tried_again_after_a_failure(index):
+    def has_eyes():
+        with contextlib.suppress(RuntimeEnvSetupError):
+            return upwell.get([versions.remote("eyes"), Simulator.remote().step.remote("eyes")])
+
+    upwell.init(num_cpus=1, runtime_env={"pip": ["eyes"]})
+    assert not has_eyes()
+    index.add("eyes", "3.0")
+    assert until(has_eyes) == [["3.0"], (1, [], ["3.0"])]
+
+
+def test_a_package_of_pips_has_its_command_and_is_known_to_be_the_nodes_however_quiet_pip_is(index, monkeypatch):
+    index.add("heavy", "1.0", needs=["numpy"])
+    monkeypatch.setenv("PIP_QUIET", "1")
+    upwell.init(num_cpus=1, runtime_env={"pip": {"packages": ["heavy"], "pip_install_options": ["-qq"]}})
+    said, prefix = upwell.get(upwell.remote(lambda: (subprocess.check_output("heavy"), sys.prefix)).remote())
+    assert said == b"1.0\n"
+    assert json.loads(Path(prefix, "upwell.json").read_text())["borrowed"].keys() == {"numpy"}
+
+
+def test_packages_come_ahead_of_the_nodes_path_in_commands_too_but_not_of_a_jobs_own(index, tmp_path, monkeypatch):
+    site = write_files(tmp_path / "site", {"legs.py": "VERSION = 'site'", "ears.py": "VERSION = 'site'"})
+    own = write_files(tmp_path / "own", {"arms.py": "VERSION = 'own'"})
+    monkeypatch.setenv("PYTHONPATH", str(site))
+    program = "import legs, ears, arms; print(legs.VERSION, ears.VERSION, arms.VERSION)"
+    variables = {"PYTHONPATH": f"{own}:${{PYTHONPATH}}"}
+    upwell.init(num_cpus=1, runtime_env={"pip": ["legs", "arms"], "env_vars": variables})
+    command = upwell.remote(lambda: subprocess.check_output(["python", "-c", program], text=True).split())
+    assert upwell.get([versions.remote("legs", "ears", "arms"), command.remote()]) == [["1.0", "site", "own"]] * 2
 
 
 def test_rays_client_submits_a_job_with_packages_and_a_bad_python_fails_its_job(machines, tmp_path):

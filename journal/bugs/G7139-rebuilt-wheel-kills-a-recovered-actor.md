@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/locks.py:102-112` installs `NAME===VERSION`, and compares nothing with `lock.name`, the hash of the first installation's files. Only a `--find-links` inside the `working_dir` is carried (line 63). An index or a URL whose file is replaced has the same cause, and so has `pinned_hash_is_checked_on_one_machine`.
 
-**Fix.** None yet. The tester proposed: keep each package's hash in the lock, and check it before `publish`. Carry what came from any folder. If the files cannot be had, let the recovery wait with a warning, as it does for a failed installation.
+**Fix.** What came from a folder goes with the lock, up to 100 MB for each package. Anything else is compared with the lock's digest, and a recovery waits while that differs. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/rebuilt_wheel_kills_a_recovered_actor.py`.

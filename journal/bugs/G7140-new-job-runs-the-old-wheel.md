@@ -4,6 +4,6 @@
 
 **Cause, from reading.** Uv keeps a wheel from `--find-links` by its file name. `_installer/drafts.py:107` allows for that only with a project's folder.
 
-**Fix.** None yet. The tester proposed: when a lock is made, give uv `--refresh-package` for what a local `--find-links` folder has.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. For the key `uv`, it is given `--refresh`. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/new_job_runs_the_old_wheel.py`.

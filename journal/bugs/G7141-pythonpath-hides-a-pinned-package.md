@@ -4,6 +4,6 @@
 
 **Cause, from reading.** The environment is an ordinary virtual one (`_worker/startup/interpreters.py:193`), which Python searches after `PYTHONPATH`, and `run/surroundings.py:110` puts the driver's path ahead of it.
 
-**Fix.** None yet. The tester proposed: put its folder first, after the `working_dir` and `py_modules`.
+**Fix.** The environment's Python moves the node's `PYTHONPATH` behind its packages as it starts, so commands have that order too. A worker does the same with its callers' folders of installed packages. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/pythonpath_hides_a_pinned_package.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/drafts.py:110` leaves the line in the file for uv, which does not act on it. `tools.py:66` drops all that uv has printed, unless it fails. The node's `PIP_PRE` and `PIP_CONSTRAINT`, which pip obeys, are silently ignored too (`tools.py:22`).
 
-**Fix.** None yet. The tester proposed: move `--pre` to uv's command line, hand on those two settings, and show uv's warnings once.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/pre_in_a_file_is_ignored.py`.

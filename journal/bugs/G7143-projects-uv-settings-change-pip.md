@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/drafts.py:112` runs uv in the job's folder without `--no-config`.
 
-**Fix.** None yet. The tester proposed: give it that when the installer is `pip`.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/projects_uv_settings_change_pip.py`.

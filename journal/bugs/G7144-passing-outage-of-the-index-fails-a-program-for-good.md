@@ -4,6 +4,6 @@
 
 **Cause, from reading.** The lock is a task's result, a failure is such a value too, and a program keeps the first.
 
-**Fix.** None yet. The tester proposed: keep only a lock that was made, and retry an index that could not be reached.
+**Fix.** Whoever submits work looks at its lock until that is made. If it has failed, work that comes 5 s after its beginning gets a new attempt. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/passing_outage_of_the_index_fails_a_program_for_good.py`.

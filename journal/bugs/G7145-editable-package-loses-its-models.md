@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/requirements.py:109` drops the `-e`, so the package is built as a wheel, which has only what its build lists.
 
-**Fix.** None yet. The tester proposed: copy the folder into the environment and install that copy as editable; or else say "built as wheels", and warn of files left out.
+**Fix.** It is still built as a wheel, since an editable build may need its build folder. Then every file that lies in its packages' folders is added. Files elsewhere in the project are not. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/editable_package_loses_its_models.py`.

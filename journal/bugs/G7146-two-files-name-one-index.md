@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/requirements.py:105` joins all files' lines, and `drafts.py:110` gives them to uv as they are. uv's reader is stricter.
 
-**Fix.** None yet. The tester proposed: keep only the last `--index-url`, as pip does, and split lists of names.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/two_files_name_one_index.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/tools.py:83` hands `trusted-host` on as a line of a requirements file, where uv does not act on it.
 
-**Fix.** None yet. The tester proposed: move every such line to uv's command line, as `--allow-insecure-host`.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/trusted_host_is_ignored.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/tools.py:83` hands it to uv, which ends at an index that refuses connections. By reading, a recovery would wait for it too.
 
-**Fix.** None yet. The tester proposed: if uv names an extra index of the node's as unreachable, try again without it, with a warning.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/dead_extra_index_stops_all.py`.

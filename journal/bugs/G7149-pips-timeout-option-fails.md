@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/tools.py:19` knows five of pip's own options, none with a value, and gives all others to uv.
 
-**Fix.** None yet. The tester proposed: turn those two into `UV_HTTP_TIMEOUT` and `UV_HTTP_RETRIES`, and drop the ones that change nothing.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/pips_timeout_option_fails.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/tools.py:66` leaves uv its default cache, in `~/.cache`.
 
-**Fix.** None yet. The tester proposed: unless `UV_CACHE_DIR` is set, keep it beside the environments.
+**Fix.** pip now does the work for the key `pip`, and reads its own files and settings. The translation for uv is deleted. The empty environment is made with no cache. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/read_only_home_installs_nothing.py`.

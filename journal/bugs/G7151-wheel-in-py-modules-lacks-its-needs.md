@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_core/archives.py:41` and `_worker/startup/packages.py:169` only unzip it.
 
-**Fix.** None yet. The tester proposed: add its requirements to the lock, or say so.
+**Fix.** What such a wheel requires is added to the environment's requirements, but for Ray itself. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/wheel_in_py_modules_lacks_its_needs.py`.

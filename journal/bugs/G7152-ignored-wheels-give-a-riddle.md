@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_core/interpreters.py:102` points the line at the copy of the folder, without asking whether that has the path.
 
-**Fix.** None yet. The tester proposed: send what the requirements name, or refuse by name.
+**Fix.** A path in the `working_dir` that was not sent is refused, with the names of the ignore files. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/ignored_wheels_give_a_riddle.py`.

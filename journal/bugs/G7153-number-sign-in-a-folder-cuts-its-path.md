@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/requirements.py:107` writes the full path back into a line, unquoted, and the next reading takes the rest for a comment.
 
-**Fix.** None yet. The tester proposed: write it as a `file:` URL.
+**Fix.** A path that would need quoting is written as a `file:` URL. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/number_sign_in_a_folder_cuts_its_path.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** `_installer/locks.py:62` and `:82` drop the hashes and `--require-hashes` from the lock, and `install` (line 102) pins only versions.
 
-**Fix.** None yet. The tester proposed: keep the hashes in the lock, and give them to uv on every machine.
+**Fix.** The lock keeps each `--hash`, and a digest of each package's files. Every machine checks both before it publishes the environment. [The options](../environments.md#pip-means-pip).
 
 **Test.** `tests/bugs/packages/pinned_hash_is_checked_on_one_machine.py`.

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
-from upwell._core import environments
+from upwell._core import environments, interpreters
 from upwell._core.code import Code, name_of
 from upwell._core.process import Attachment, process, thread
 from upwell._core.sources import storing
@@ -47,7 +47,7 @@ class RemoteFunction(Remote):
             attachment = storing.attached_for_new_job()
         prepared = self._prepared
         if prepared is None or prepared[0] != attachment.program.token or prepared[1] != storing.revision:
-            prepared = self._prepared = attachment.program.token, storing.revision, self._template(attachment)
+            prepared = self._prepare(attachment)
         # Were such a task run anew for a little nondeterminism in its arguments, its calls would be applied twice.
         is_like_a_call = process.is_worker and self._code.reaches_actors
         if not kwargs and (simple := pickle_simple(args)):
@@ -77,8 +77,8 @@ class RemoteFunction(Remote):
     def _default_options(self) -> option_parsing.Options:
         return dict(self._options)
 
-    def _template(self, attachment: Attachment) -> Template:
-        options = self._options
+    def _prepare(self, attachment: Attachment) -> tuple[str, int, Template]:
+        options, revision = self._options, storing.revision
         placed = placement.place_task(self.__name__, options, attachment)
         if _task_launch_hook:
             placement.tell_launch_hook(_task_launch_hook, self._code.target, placed)
@@ -94,7 +94,11 @@ class RemoteFunction(Remote):
             options.get("deterministic", False),
             self._returns,
         )
-        return extras.for_task(template, options, extras.is_generator(self._code.target))
+        template = extras.for_task(template, options, extras.is_generator(self._code.target))
+        prepared = attachment.program.token, revision, template
+        if interpreters.is_final(placed.attachment.program):
+            self._prepared = prepared
+        return prepared
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> NoReturn:
         name = self.__name__

@@ -119,8 +119,8 @@ def extend(
     return parent if extended == parent else keyed(extended)
 
 
-def keyed(environment: Environment) -> Environment:
-    return environment._replace(key=_key_of(sorted(environment.describe().items())))
+def keyed(environment: Environment, *traits: object) -> Environment:
+    return environment._replace(key=_key_of([*sorted(environment.describe().items()), *traits]))
 
 
 def tenant_of(program: Program, *, keeps_gpus: bool = False) -> tuple[int, int]:

@@ -6,39 +6,40 @@ failure, reads the same lock, and the submitter does not wait for an index.
 
 from __future__ import annotations
 
+import functools
 import os
 import pickle
-import re
-from pathlib import Path
-from typing import TYPE_CHECKING, Any
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, TypeVar
 
-from upwell._core import environments, upcalls
+from upwell._core import environments, lock_task, upcalls
 from upwell._core.code import Code
 from upwell._core.errors import exception_of, is_error, value_of
-from upwell._core.objects import put
 from upwell._core.process import Attachment, Engine, Environment, Interpreter, Package, Program, attached, process
 from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._core.serialization import dumps
 from upwell._core.submission import pack
-from upwell._native import Failure, Template, digest, scratch_folder
+from upwell._native import Template, digest
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
-    from upwell._installer.locks import Lock
+    from upwell._core.lock_task import Locked
     from upwell._installer.requirements import Requirements
     from upwell._native import ObjectRef, Session
 
-    Locked = tuple[Lock, ObjectRef[bytes] | None]
-    """With the files that it carries."""
+T = TypeVar("T")
 
 _INSTALLERS_VARIABLES = "PIP_", "UV_"
 SENT = ("<requirements>",)
 """Marks such a file among the keys of `Submitter.packages`, in place of what is excluded."""
-_NOTE = "<lock>"
 _RETRIES = 3
+_RETRY_GAP_S = 5.0
 
-_locks: dict[tuple[str, str], Package] = {}
+_attempts: dict[tuple[str, str], _Attempts] = {}
 """By program, and by what was asked for."""
+_needs: dict[str, list[str]] = {}
+"""Of each wheel, by its digest."""
 
 
 def extend(
@@ -46,22 +47,67 @@ def extend(
 ) -> Environment:
     """As `environments.extend`, with the rest. Packages that are given take the place of a parent's `py_executable`."""
     environment = environments.extend(parent, runtime_env, attachment, kept)
+    if process.engine is not Engine:
+        return environment
+    environment = _with_interpreter(environment, runtime_env, attachment)
+    interpreter, attempts = environment.interpreter, _attempts_for(environment, attachment.program)
+    if not (interpreter and attempts) or (lock := attempts.latest()) is attempts.first:
+        return environment
+    return environments.keyed(environment._replace(interpreter=interpreter._replace(lock=lock)), lock.digest)
+
+
+def is_final(program: Program) -> bool:
+    """Whether later work may be given the same environment. Until its lock is made, that may yet be replaced."""
+    interpreter, attempts = program.environment.interpreter, _attempts_for(program.environment, program)
+    return not (attempts and interpreter and interpreter.lock) or attempts.has_made(interpreter.lock)
+
+
+def _attempts_for(environment: Environment, program: Program) -> _Attempts | None:
+    """A worker has none for the lock that it has inherited."""
+    lock = environment.interpreter and environment.interpreter.lock
+    return _attempts.get((program.job, lock.first_digest)) if lock else None
+
+
+def _with_interpreter(environment: Environment, runtime_env: dict[str, Any], attachment: Attachment) -> Environment:
     installer, command = environments.installer_in(runtime_env), runtime_env.get("py_executable")
-    if not (installer or command) or process.engine is not Engine:
+    interpreter, job = environment.interpreter or Interpreter(), attachment.program.job
+    has_own_packages = not installer and (command or interpreter.command)
+    needs = () if has_own_packages else _needs_of_wheels(runtime_env, environment, attachment.session)
+    if not (installer or command or needs):
         return environment
     timeout_s = (runtime_env.get("config") or {}).get("setup_timeout_seconds", environments.SETUP_TIMEOUT_S)
-    interpreter = environment.interpreter or Interpreter()
     interpreter = interpreter._replace(command=command or "", timeout_s=None if timeout_s == -1 else timeout_s)
-    if installer:
-        requirements = _read(installer, runtime_env, attachment.program)
+    if installer or needs:
+        from upwell._installer.requirements import Requirements  # Its imports are slow, and few programs need them.
+
+        given = _read(installer, runtime_env, attachment.program) if installer else interpreter.requirements
+        given = given or Requirements("pip", ())
+        requirements = given._replace(lines=(*given.lines, *(it for it in needs if it not in given.lines)))
         plain = environments.keyed(environment._replace(interpreter=None))
         asked = _name_of(requirements, plain)
         if not (interpreter.lock and interpreter.lock.first_digest == asked):
-            lock = _lock(asked, requirements, interpreter.timeout_s, plain, attachment)
-            interpreter = interpreter._replace(requirements=requirements, lock=lock)
+            for stale in [key for key in list(_attempts) if key[0] != job]:
+                _attempts.pop(stale, None)
+            if (job, asked) not in _attempts:
+                begin = functools.partial(_Attempts, asked, requirements, interpreter.timeout_s, plain, attachment)
+                _attempts[job, asked] = _apart(begin)
+            interpreter = interpreter._replace(requirements=requirements, lock=_attempts[job, asked].first)
     if interpreter == environment.interpreter:
         return environment
     return environments.keyed(environment._replace(interpreter=interpreter))
+
+
+def _needs_of_wheels(runtime_env: dict[str, Any], environment: Environment, session: Session) -> tuple[str, ...]:
+    """Of those among the `py_modules` that it names."""
+    named = zip(runtime_env.get("py_modules") or (), environment.modules, strict=False)
+    wheels = [package for source, package in named if str(source).endswith(".whl")]
+    for wheel in (it for it in wheels if it.first_digest not in _needs):
+        from upwell._installer.requirements import needs_of_wheel
+
+        (payload,) = _apart(functools.partial(session.get, [wheel.archive], None))
+        data = value_of(payload)  # A worker reports what is wrong with one that is gone or damaged.
+        _needs[wheel.first_digest] = needs_of_wheel(data) if isinstance(data, bytes) and data[:2] == b"PK" else []
+    return tuple(need for wheel in wheels for need in _needs[wheel.first_digest])
 
 
 def await_lock(attachment: Attachment) -> None:
@@ -75,11 +121,6 @@ def read_lock(ref: ObjectRef[Any], session: Session) -> Locked:
     if isinstance(found := str(exception_of(payload)) if is_error(payload) else value_of(payload), str):
         raise RuntimeEnvSetupError(found)
     return found[0], found[1]
-
-
-def own_shelf() -> Path:
-    """It has one path on all machines, as an image needs. /tmp may be memory, and an environment may have gigabytes."""
-    return Path(scratch_folder("/var/tmp", "environments"))
 
 
 def _read(installer: str, runtime_env: dict[str, Any], program: Program) -> Requirements:
@@ -99,7 +140,7 @@ def _read(installer: str, runtime_env: dict[str, Any], program: Program) -> Requ
     if isinstance(found := replayed(site_of("requirements", given), unfolded), str):
         raise ValueError(found)
     if folder := runtime_env.get("working_dir"):  # What lies in that is sent with it.
-        found = found.replaced(rf"(?<![^\s=]){re.escape(os.path.abspath(folder))}(?=/|$)", requirements.WORKING_DIR)
+        found = found.within(os.path.abspath(folder))
     return found
 
 
@@ -120,68 +161,62 @@ def _name_of(requirements: Requirements, environment: Environment) -> str:
     return digest(dumps(repr((requirements, settings, folder)))).hex()
 
 
-def _lock(
-    asked: str, requirements: Requirements, timeout_s: float | None, plain: Environment, attachment: Attachment
-) -> Package:
-    """Each process that asks has a task of its own. They agree by notes that the program's shard keeps."""
-    session, program = attachment
-    driver = program.sources.driver if program.sources else session.caller_id
-    program = program.changed(environment=plain, group=None, cores=1, is_pinned=False, may_pause=False)
+class _Attempts:
+    """At one lock. An index may be down for a while, so a failure stands only for the work that has waited for it."""
 
-    def submit() -> Package:
+    def __init__(
+        self,
+        asked: str,
+        requirements: Requirements,
+        timeout_s: float | None,
+        plain: Environment,
+        attachment: Attachment,
+    ) -> None:
+        session, program = attachment
+        driver = program.sources.driver if program.sources else session.caller_id
+        program = program.changed(environment=plain, group=None, cores=1, is_pinned=False, may_pause=False)
         # A detached actor may outlast the notes. What it then locks anew must not pass for the same.
-        name = f"{asked}.{(_agree(attachment, driver, asked, drawn := os.urandom(8)) or drawn).hex()}"
-        code, tenant = Code(lock_packages), environments.tenant_of(program)
-        stored = code.ref(Attachment(session, program))
+        name = f"{asked}.{(lock_task.agree(attachment, driver, asked, drawn := os.urandom(8)) or drawn).hex()}"
+        self._attachment, self._arguments = Attachment(session, program), (requirements, timeout_s, driver, name)
+        self._name, self._count, self._is_made = name, 0, False
+        self.first = self._latest = self._submit()
+
+    def latest(self) -> Package:
+        if not self._is_made:
+            _apart(self._renew)
+        return self._latest
+
+    def has_made(self, lock: Package) -> bool:
+        return self._is_made and lock is self._latest
+
+    def _submit(self) -> Package:
+        code, tenant = Code(lock_packages), environments.tenant_of(self._attachment.program)
+        stored = code.ref(self._attachment)
         template = Template.task(
             "lock_packages", stored, code.fingerprint(), {}, None, tenant, _RETRIES, None, False, 1
         )
-        return Package(name, session.submit(template, *pack("", (requirements, timeout_s, driver, name), {})))
+        ref = self._attachment.session.submit(template, *pack("", self._arguments, {}))
+        name = f"{self._name}.{self._count}" if self._count else self._name
+        self._count, self._next_s = self._count + 1, time.monotonic() + _RETRY_GAP_S
+        return Package(name, ref)
 
-    for stale in [key for key in list(_locks) if key[0] != program.job]:
-        _locks.pop(stale, None)
-    if (key := (program.job, asked)) not in _locks:
-        # A replay that has another worker, with nothing cached, must not seem to submit more.
-        _locks[key] = exempted(upcalls.apart)(submit) if process.is_worker else submit()
-    return _locks[key]
+    def _renew(self) -> None:
+        session, latest = self._attachment.session, self._latest
+        if not session.wait([latest.archive], 1, 0)[0]:
+            return
+        try:
+            read_lock(latest.archive, session)
+            self._latest, self._is_made = latest, True
+        except RuntimeEnvSetupError:
+            if time.monotonic() >= self._next_s:
+                self._latest = self._submit()
 
 
-def _agree(attachment: Attachment, driver: str, name: str, offer: bytes | None) -> bytes | None:
-    """The first that was offered under this name."""
-    notes = attachment.session.offer_source(driver, key := f"{_NOTE}{name}:", offer)
-    return None if isinstance(notes, Failure) else dict(notes).get(key)
+def _apart(work: Callable[[], T]) -> T:
+    """A replay that has another worker, with nothing cached, must not seem to submit more."""
+    return exempted(upcalls.apart)(work) if process.is_worker else work()
 
 
 def lock_packages(*arguments: Any) -> Locked | str:
     """A task. Its result may say why there is no lock."""
-    return _make_lock(*arguments)
-
-
-@exempted
-@unrecorded()
-def _make_lock(requirements: Requirements, timeout_s: float | None, driver: str, name: str) -> Locked | str:
-    from upwell._installer import locks, shelf
-    from upwell._installer.requirements import WORKING_DIR
-    from upwell._installer.tools import Shell
-
-    def agreed(offer: Lock | None) -> Lock | None:
-        note = _agree(attached(), driver, name, offer and pickle.dumps(offer))
-        return pickle.loads(note) if note else offer
-
-    own_folder = os.getcwd() if attached().program.environment.working_dir else None
-    try:
-        requirements = requirements.replaced(re.escape(WORKING_DIR), own_folder or os.getcwd()).unfolded(os.getcwd())
-        shelf.sweep(its_shelf := own_shelf())
-        with shelf.turn_at(place := its_shelf / digest(dumps(name)).hex()):
-            shell = Shell.within(timeout_s, dict(os.environ), os.getcwd())
-            while not (first := agreed(None)) or first.carried:
-                with shelf.draft_for(place, shell) as draft:
-                    lock, files = locks.make(requirements, draft, own_folder, first)
-                    if first or agreed(lock) == lock:
-                        locks.keep(lock, draft, its_shelf)
-                        return lock, put(files) if files else None
-            return first, None
-    except RuntimeEnvSetupError as error:
-        return str(error)
-    except (OSError, ValueError) as error:
-        return f"The packages of a runtime_env could not be installed: {error}"
+    return lock_task.make_lock(*arguments)

@@ -15,11 +15,13 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from upwell._installer import tools
-from upwell._installer.requirements import Requirements, option_in
+from upwell._installer import late_path
 from upwell._installer.tools import Shell
 
 FAILURE = "The packages of a runtime_env could not be installed"
+ANYWHERE = "/upwell-environment"
+"""Stands for a draft's folder in its scripts, until it is published."""
+_HEAD_BYTES = 1024
 
 
 class Distribution(NamedTuple):
@@ -30,11 +32,6 @@ class Distribution(NamedTuple):
     @property
     def is_stub(self) -> bool:
         return (self.receipt / "METADATA").is_symlink()
-
-    @property
-    def is_built(self) -> bool:
-        """From source, by uv."""
-        return (self.receipt / "uv_build.json").exists()
 
     def url(self) -> str | None:
         """Unless it is from an index."""
@@ -75,12 +72,16 @@ def nodes_packages() -> dict[str, Distribution]:
 
 
 class Draft:
-    def __init__(self, folder: Path, shell: Shell) -> None:
-        self.folder, self.packages, self._shell = folder, packages_folder(folder), shell
-        options = "--relocatable", "--allow-existing", "--no-project", "--no-config"
+    def __init__(self, folder: Path, scratch: Path, shell: Shell) -> None:
+        self.folder, self.scratch, self.shell = folder, scratch, shell
+        self.packages, self.python = packages_folder(folder), folder / "bin" / "python"
+        options = "--relocatable", "--allow-existing", "--no-project", "--no-config", "--no-cache"
         shell.uv("venv", *options, "--python", sys.executable, folder, failure=FAILURE)
-        hook = "".join(f"import site; site.addsitedir({it!a})\n" for it in _nodes_folders())
-        (self.packages / "~node.pth").write_text(hook)  # Its name sorts last, so the others' folders come first.
+        shutil.copy(late_path.__file__, self.packages / "_upwell_late_path.py")
+        # pip hides a folder from its builds only if that has a line of its own.
+        hook = "".join(f"{it}\nimport site; site.addsitedir({it!a})\n" for it in _nodes_folders())
+        # Its name sorts last, so the others' folders come first.
+        (self.packages / "~node.pth").write_text(f"import _upwell_late_path\n{hook}")
 
     def distributions(self) -> dict[str, Distribution]:
         return distributions_in([self.packages])
@@ -101,26 +102,22 @@ class Draft:
             if distribution.is_stub:
                 shutil.rmtree(distribution.receipt)
 
-    def install(self, requirements: Requirements, *flags: str) -> None:
-        requirements, shell = tools.as_pip_would(requirements, self._shell)
-        options = [it for it in requirements.options if it not in flags]
-        # uv takes a folder's last build from its cache, whatever has been edited, unless the folder is an argument.
-        folders = [it for it in requirements.lines if self._is_project(it)]
-        lines = [it for it in requirements.lines if it not in folders]
-        files = self._write("requirements", lines), self._write("constraints", requirements.constraints)
-        words = *flags, *options, "-r", files[0], "-c", files[1], *folders
-        shell.uv("pip", "install", *self._python(), *words, failure=FAILURE)
+    def write(self, name: str, lines: Sequence[str]) -> Path:
+        (file := self.scratch / name).write_text("".join(f"{line}\n" for line in lines), encoding="utf-8")
+        return file
 
-    def check(self) -> None:
-        self._shell.uv("pip", "check", *self._python(), failure="The packages of a runtime_env fail their check")
+    def files_of(self, distribution: Distribution) -> list[Path]:
+        """Without bytecode, which a Python adds whenever it likes."""
+        paths = {Path(os.path.normpath(self.packages / row[0])) for row in distribution.record() if row}
+        return sorted(it for it in paths if it.parent.name != "__pycache__" and it.is_file())
 
-    def _is_project(self, line: str) -> bool:
-        is_path = not option_in(line)[0] and line.startswith((".", "/"))
-        return is_path and os.path.isdir(os.path.join(self._shell.directory, line.partition("[")[0]))
-
-    def _python(self) -> tuple[str, Path]:
-        return "--python", self.folder / "bin" / "python"
-
-    def _write(self, name: str, lines: Sequence[str]) -> str:
-        (file := self.folder / f"{name}.txt").write_text("".join(f"{line}\n" for line in lines))
-        return str(file)
+    def point_scripts_at(self, folder: Path | str, was: Path | str) -> None:
+        """pip begins each with the full path of its Python."""
+        old, new = (os.fsencode(f"{it}/bin/python") for it in (was, folder))
+        for script in (it for it in (self.folder / "bin").iterdir() if it.is_file() and not it.is_symlink()):
+            with open(script, "r+b") as file:
+                if (head := file.read(_HEAD_BYTES)).startswith(b"#!") and old in head:
+                    text = head.replace(old, new) + file.read()
+                    file.seek(0)
+                    file.write(text)
+                    file.truncate()

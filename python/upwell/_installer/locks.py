@@ -3,22 +3,24 @@
 from __future__ import annotations
 
 import hashlib
-import io
 import os
+import re
 import sys
 import urllib.parse
-import zipfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from upwell._installer import drafts, shelf
-from upwell._installer.drafts import Distribution, Draft
-from upwell._installer.requirements import Requirements, option_in
+from upwell._installer import contents, drafts, installers, shelf
+from upwell._installer.drafts import Draft
+from upwell._installer.requirements import Requirements, folder_of_links, option_in, path_in
 from upwell._installer.tools import Shell
 from upwell.exceptions import RuntimeEnvSetupError
 
-_NO_SOURCES = "", "--requirement", "--constraint", "--require-hashes"
+_NO_SOURCES = "", "--requirement", "--constraint", "--editable", "--require-hashes"
+_HASHED = re.compile(r"([\w.-]+).*?(\s--hash[=\s].*)")
+_MAX_SPARE_COPY_BYTES = 100 << 20
+"""A folder of wheels may be written over, so what came from one is carried too, unless it is larger than this."""
 
 
 class Lock(NamedTuple):
@@ -33,6 +35,12 @@ class Lock(NamedTuple):
     urls: dict[str, str]
     sources: Requirements
     """The indexes and the options, with no package."""
+    digests: dict[str, str] | None = None
+    """Of the files of each that it installs. A lock of format 38 has none."""
+    hashes: dict[str, str] | None = None
+    """The `--hash` options of the requirements that had any."""
+    archive: bytes | None = None
+    """The ID of the carried files."""
 
     def folder_in(self, its_shelf: Path) -> Path:
         return its_shelf / _hash([self.name, sys.prefix])
@@ -43,46 +51,51 @@ def make(
 ) -> tuple[Lock, bytes | None]:
     """Fills the draft. Returns its lock, and an archive of what that carries.
 
-    `own_folder` is the `working_dir`. With an `earlier` lock, it has the same versions and the same name.
+    `own_folder` is the `working_dir`. With an `earlier` lock, all is as in that, but for what is built from source.
     """
     pins = [_pin(name, version) for name, version in (earlier.versions if earlier else {}).items()]
-    engine = drafts.nodes_packages().get("upwell")
-    constraints = *requirements.constraints, *pins, *([f"upwell=={engine.version}"] if engine else [])
-    draft.add_stubs()
-    draft.install(requirements._replace(constraints=constraints), "--exact")  # Only the stubs that are needed stay.
-    needed = draft.distributions()
-    installed = {name: it for name, it in needed.items() if not it.is_stub}
+    at_hand = drafts.nodes_packages()
+    engine = [f"upwell=={at_hand['upwell'].version}"] if "upwell" in at_hand else []
+    origins = installers.resolve(requirements._replace(constraints=(*requirements.constraints, *pins, *engine)), draft)
+    installed = draft.distributions()
     if (pickler := installed.get("cloudpickle")) and not pickler.version.startswith("3."):
         raise RuntimeEnvSetupError(f"{drafts.FAILURE}: they need cloudpickle {pickler.version}, and Upwell needs 3.")
-    if requirements.checks:
-        draft.add_stubs()
-        draft.check()
-    draft.remove_stubs()
-
-    sources = [line for line in requirements.lines if option_in(line)[0] not in _NO_SOURCES]
-    own_links = [it for it in sources if own_folder and f"{it}/".startswith(f"--find-links {own_folder}/")]
-    own_files = {_package_of(name) for it in own_links for name in _names_in(option_in(it)[1])}
     urls = {name: url for name, it in installed.items() if (url := it.url())}
-    carried = [
+    paths = {name: path for name, url in urls.items() if (path := path_in(url, "/"))}
+    editable = {installers.editable_folder(line, draft) for line in requirements.lines}
+    for name in (name for name, path in paths.items() if path in editable):
+        contents.add_unlisted(draft, installed[name], Path(paths[name]))
+
+    def is_own(path: str | None) -> bool:
+        return bool(path and own_folder and Path(path).is_relative_to(own_folder))
+
+    spares = {
         name
-        for name, it in installed.items()
-        if it.is_built or name in own_files or not urls.get(name, "http").startswith("http")
-    ]
-    versions = {name: it.version for name, it in needed.items()}
-    contents = [row for it in installed.values() for row in it.record() if ".dist-info/" not in row[0]]
+        for name, path in origins.folders.items()
+        if is_own(path) or contents.size_bytes(draft, installed[name]) <= _MAX_SPARE_COPY_BYTES
+    }
+    carried = sorted(origins.built | paths.keys() | spares)
+    versions = {name: it.version for name, it in ({it: at_hand[it] for it in origins.borrowed} | installed).items()}
+    digests = contents.digests(draft)
+    if earlier:
+        _check(earlier, {name: it for name, it in digests.items() if name not in origins.built})
+    sources = [line for line in requirements.lines if option_in(line)[0] not in _NO_SOURCES]
+    hashed = filter(None, map(_HASHED.match, (*requirements.constraints, *requirements.lines)))
     lock = Lock(
-        earlier.name if earlier else _hash([sorted(versions.items()), sorted(contents)]),
+        _hash([sorted(versions.items()), sorted(digests.items())]),
         versions,
-        [name for name in needed if name not in installed],
+        sorted(origins.borrowed),
         carried,
         {name: _as_given(url, requirements) for name, url in urls.items() if name not in carried},
         Requirements(
             requirements.installer,
-            tuple(it for it in sources if it not in own_links),
+            tuple(it for it in sources if not is_own(folder_of_links(it, draft.shell.directory))),
             options=tuple(it for it in requirements.options if it != "--require-hashes"),
         ),
+        digests,
+        _by_name([(it[1], it[2]) for it in hashed]),
     )
-    return lock, _archive(draft, [installed[name] for name in carried]) if carried else None
+    return lock, contents.archive(draft, [installed[name] for name in carried]) if carried else None
 
 
 def keep(lock: Lock, draft: Draft, its_shelf: Path) -> None:
@@ -99,17 +112,43 @@ def install(lock: Lock, folder: Path, shell: Shell, fetch_carried: Callable[[], 
             return
         at_hand = {name: it.version for name, it in drafts.nodes_packages().items()}
         borrowed = {name: lock.versions[name] for name in lock.borrowed if at_hand.get(name) == lock.versions[name]}
-        pins = [
-            f"{name} @ {lock.urls[name]}" if name in lock.urls else _pin(name, version)
-            for name, version in lock.versions.items()
-            if name not in borrowed and name not in lock.carried
-        ]
         with shelf.draft_for(folder, shell) as draft:
-            if pins:
-                draft.install(lock.sources._replace(lines=(*lock.sources.lines, *pins)), "--no-deps")
+            # Nothing is built, since that would run a file before it has been compared.
+            _fetch(lock, draft, lock.versions.keys() - {*lock.borrowed, *lock.carried}, "--only-binary=:all:")
             if lock.carried:
-                _unpack(fetch_carried(), draft)
+                contents.unpack(fetch_carried(), draft)
+            found = contents.digests(draft)
+            _check(lock, {name: found.get(name, "") for name in lock.digests or ()})
+            _fetch(lock, draft, {*lock.borrowed} - borrowed.keys())
             shelf.publish(draft, folder, borrowed)
+
+
+def _fetch(lock: Lock, draft: Draft, names: set[str], *flags: str) -> None:
+    hashes = lock.hashes or {}
+    # uv stops at a folder that this machine lacks.
+    lines = [it for it in lock.sources.lines if os.path.exists(folder_of_links(it, draft.shell.directory) or "/")]
+    # Once one requirement has a hash, pip demands it of all.
+    for group in filter(None, (names & hashes.keys(), names - hashes.keys())):
+        pins = (f"{it} @ {lock.urls[it]}" if it in lock.urls else _pin(it, lock.versions[it]) for it in sorted(group))
+        pins = (f"{pin}{hashes.get(name, '')}" for pin, name in zip(pins, sorted(group), strict=True))
+        installers.install_just(lock.sources._replace(lines=(*lines, *pins)), draft, *flags)
+
+
+def _check(lock: Lock, digests: dict[str, str]) -> None:
+    if changed := [name for name, it in digests.items() if (lock.digests or {}).get(name, it) != it]:
+        names = ", ".join(f"{name} {lock.versions[name]}" for name in changed)
+        raise RuntimeEnvSetupError(
+            f"{drafts.FAILURE}: {names} now has other files than when this program first installed it. Put the "
+            "earlier wheel back where it was found. A new program takes the new one."
+        )
+
+
+def _by_name(hashes: list[tuple[str, str]]) -> dict[str, str]:
+    """A package may have a line for each version of Python."""
+    joined: dict[str, str] = {}
+    for name, options in hashes:
+        joined[drafts.normalized(name)] = joined.get(drafts.normalized(name), "") + options
+    return joined
 
 
 def _pin(name: str, version: str) -> str:
@@ -121,34 +160,8 @@ def _hash(value: object) -> str:
     return hashlib.sha256(repr(value).encode(errors="surrogateescape")).hexdigest()[:32]
 
 
-def _names_in(path: str) -> list[str]:
-    return os.listdir(path) if os.path.isdir(path) else []
-
-
-def _package_of(file_name: str) -> str:
-    return drafts.normalized(file_name.partition("-")[0])
-
-
 def _as_given(url: str, requirements: Requirements) -> str:
     """A receipt leaves the password out."""
     path = urllib.parse.unquote(urllib.parse.urlsplit(url).path)
     words = (word.removesuffix(";") for line in requirements.lines for word in line.replace("@http", " http").split())
     return next((it for it in words if it.startswith("http") and path in urllib.parse.unquote(it)), url)
-
-
-def _archive(draft: Draft, distributions: list[Distribution]) -> bytes:
-    paths = {os.path.normpath(draft.packages / row[0]) for it in distributions for row in it.record()}
-    with zipfile.ZipFile(
-        data := io.BytesIO(), "w", zipfile.ZIP_DEFLATED, compresslevel=1, strict_timestamps=False
-    ) as archive:
-        for path in filter(os.path.isfile, sorted(paths)):
-            archive.write(path, os.path.relpath(path, draft.folder))
-    return data.getvalue()
-
-
-def _unpack(data: bytes, draft: Draft) -> None:
-    with zipfile.ZipFile(io.BytesIO(data)) as archive:
-        for info in archive.infolist():
-            # A namespace's `__init__.py` may be there already, as a link into uv's cache.
-            (draft.folder / info.filename).unlink(missing_ok=True)
-            os.chmod(archive.extract(info, draft.folder), info.external_attr >> 16 & 0o777)

@@ -3,10 +3,15 @@
 from __future__ import annotations
 
 import codecs
+import importlib.metadata
+import io
 import os
 import re
 import shlex
+import urllib.parse
+import zipfile
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any, NamedTuple
 
 INSTALLERS = "pip", "uv"
@@ -29,7 +34,6 @@ _MARKS = {codecs.BOM_UTF32_LE: "utf-32", codecs.BOM_UTF16_LE: "utf-16", codecs.B
 
 class Requirements(NamedTuple):
     installer: str
-    """Whose settings and rules apply. uv does the work for both."""
     lines: tuple[str, ...]
     constraints: tuple[str, ...] = ()
     options: tuple[str, ...] = ()
@@ -52,6 +56,16 @@ class Requirements(NamedTuple):
     def replaced(self, pattern: str, text: str) -> Requirements:
         lists = (tuple(re.sub(pattern, lambda _: text, it) for it in each) for each in self[1:4])
         return Requirements(self.installer, next(lists), next(lists), next(lists), self.checks)
+
+    def within(self, folder: str) -> Requirements:
+        """With what lies in that folder named as a part of the `working_dir`."""
+        plain, url = (rf"(?<![^\s=]){re.escape(it)}(?=/|$)" for it in (folder, Path(folder).as_uri()))
+        return self.replaced(plain, WORKING_DIR).replaced(url, f"file://{WORKING_DIR}")
+
+    def parts_of_working_dir(self) -> list[str]:
+        """Those that these name, as relative paths."""
+        pattern = re.compile(rf"{re.escape(WORKING_DIR)}/([^\s\[;#'\"]+)(?:\[.*\])?$")
+        return [urllib.parse.unquote(found[1]) for line in self.lines if (found := pattern.search(line))]
 
 
 def parse(installer: str, given: Any) -> Requirements:
@@ -88,8 +102,34 @@ def option_in(line: str) -> tuple[str, str]:
     """Its long name and its value. A requirement has no name."""
     if not (found := _OPTION.fullmatch(line)):
         return "", line
-    is_quoted = found[2].startswith(("'", '"'))
+    is_quoted = found[2].startswith(("'", '"')) or "\\ " in found[2]
     return _LONG_NAMES.get(found[1], found[1]), shlex.split(found[2])[0] if is_quoted else found[2]
+
+
+def needs_of_wheel(wheel: bytes) -> list[str]:
+    """Without those of its extras, and without Ray, whose place Upwell takes."""
+    with zipfile.ZipFile(io.BytesIO(wheel)) as archive:
+        receipts = [it for it in zipfile.Path(archive).iterdir() if it.name.endswith(".dist-info")]
+        needs = [need for it in receipts for need in importlib.metadata.PathDistribution(it).requires or ()]
+    return [it for it in needs if not re.search(r"(?i)^ray(?![\w.-])|\bextra\s*==", it)]
+
+
+def as_word(path: str) -> str:
+    """No quoting keeps a number sign from beginning a comment."""
+    return path if shlex.quote(path) == path else Path(path).as_uri()
+
+
+def path_in(word: str, folder: str) -> str | None:
+    """Unless it is the URL of a server."""
+    if word.startswith("file:"):
+        word = urllib.parse.unquote(urllib.parse.urlsplit(word).path)
+    return None if "://" in word else os.path.abspath(os.path.join(folder, os.path.expanduser(word)))
+
+
+def folder_of_links(line: str, folder: str) -> str | None:
+    """If the line has packages sought on the machine's own disks."""
+    name, value = option_in(line)
+    return path_in(value, folder) if name == "--find-links" else None
 
 
 def _unfold(
@@ -104,9 +144,7 @@ def _unfold(
             is_constraint = are_constraints or name == "--constraint"
             yield from _unfold([_read(path)], os.path.dirname(path), is_constraint, (*within, path))
         elif name == "--find-links" and os.path.exists(path):
-            yield f"{name} {path}", False
-        elif name == "--editable":  # A link to one machine's folder would lead nowhere on the next.
-            yield value, are_constraints
+            yield f"{name} {as_word(path)}", False
         else:
             yield line, are_constraints and not name
 

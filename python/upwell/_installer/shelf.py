@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from upwell._installer import trees
-from upwell._installer.drafts import Draft, nodes_packages
+from upwell._installer.drafts import ANYWHERE, Draft, nodes_packages
 from upwell._installer.tools import Shell
 
 _MANIFEST = "upwell.json"
@@ -49,21 +49,23 @@ def draft_for(folder: Path, shell: Shell) -> Iterator[Draft]:
     """During a turn at that folder."""
     for remains in folder.parent.glob(f"{folder.name}.draft-*"):
         shutil.rmtree(remains, ignore_errors=True)
-    draft = Path(tempfile.mkdtemp(prefix=f"{folder.name}.draft-", dir=folder.parent))
+    scratch = Path(tempfile.mkdtemp(prefix=f"{folder.name}.draft-", dir=folder.parent))
     try:
-        yield Draft(draft, shell)
+        (draft := scratch / "draft").mkdir(0o700)
+        yield Draft(draft, scratch, shell)
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
+        shutil.rmtree(scratch, ignore_errors=True)
 
 
 def publish(draft: Draft, folder: Path, borrowed: dict[str, str]) -> None:
     """During a turn at that folder. If that is there but not whole, it may be in use, and so is mended in place."""
+    draft.point_scripts_at(folder, was=ANYWHERE)
     manifest = json.dumps({"borrowed": borrowed, "files": trees.files_in(str(draft.folder))})
     (draft.folder / _MANIFEST).write_text(manifest)
     trees.sync(str(draft.folder))
     (folder / _MANIFEST).unlink(missing_ok=True)
     if folder.exists():
-        (draft.folder / _MANIFEST).rename(last := draft.folder.with_name(f"{draft.folder.name}_manifest"))
+        (draft.folder / _MANIFEST).rename(last := draft.scratch / _MANIFEST)
         trees.move_missing(str(draft.folder), str(folder))
         last.rename(folder / _MANIFEST)
     else:

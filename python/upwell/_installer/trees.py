@@ -3,10 +3,23 @@
 from __future__ import annotations
 
 import os
+import shutil
+from pathlib import Path
 
 
 def files_in(tree: str) -> list[str]:
     return [os.path.join(folder, name)[len(tree) + 1 :] for folder, _, files in os.walk(tree) for name in files]
+
+
+def copy_missing(source: Path, target: Path) -> list[str]:
+    """Returns their names. Bytecode is left out."""
+    walk = os.walk(source, followlinks=True)
+    files = (Path(folder, name) for folder, _, names in walk if not folder.endswith("__pycache__") for name in names)
+    names = [name for it in files if it.is_file() and not (target / (name := str(it.relative_to(source)))).exists()]
+    for name in names:
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(source / name, target / name)
+    return names
 
 
 def move_missing(source: str, target: str) -> None:

@@ -75,7 +75,8 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     }
     resources = {name: float(amount) for name, amount in (asked | options.get("resources", {})).items() if amount}
     program, cores = attachment.program, max(1, int(resources.get("CPU", 1)))
-    if _OPTIONS.isdisjoint(options) and not program.group and not program.environment.key and cores == program.cores:
+    is_plain = not (program.group or program.environment.key) and interpreters.is_final(program)
+    if is_plain and _OPTIONS.isdisjoint(options) and cores == program.cores:
         unpinned = attachment._replace(program=program.changed(is_pinned=False)) if program.is_pinned else attachment
         return Placed(unpinned, resources, None)
 

@@ -1,4 +1,4 @@
-# Bug G7148: open.
+# Bug G7148: fixed.
 """The nodes' image names an extra index that they cannot reach, as a vendor's image does in a closed network. The
 main one has all. No fault. Seen: "Failed to fetch", for every package. Right: it installs, as pip does after a
 warning. The control has no extra index.

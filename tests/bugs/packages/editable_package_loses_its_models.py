@@ -1,4 +1,4 @@
-# Bug G7145: open.
+# Bug G7145: fixed.
 """A requirements file has `-e ./robots`, a package with MuJoCo models beside its code. As it has only ever been
 installed so, its build does not list them. No fault. Seen: `FileNotFoundError` for the model. Right: it is read, as
 after `pip install -r`. The control's build lists the model.

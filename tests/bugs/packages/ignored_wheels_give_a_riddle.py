@@ -1,4 +1,4 @@
-# Bug G7152: open.
+# Bug G7152: fixed.
 """A project has `--find-links dist` in its requirements, and `dist/` in its `.gitignore`, as the usual one for
 Python has. No fault. Seen: "Invalid URL ... relative URL without a base", about a file of Upwell's own. Right: it
 runs, as it does without `--working-dir`, or the message names the ignore file. The control ignores nothing.

@@ -1,4 +1,4 @@
-# Bug G7140: open.
+# Bug G7140: fixed.
 """A lab mends its simulator, builds the wheel again under the same version in its folder of wheels, and submits a
 new job. No fault. Seen: the first build's value. Right: the second's, which pip installs, and so does Upwell if the
 wheel is named by its path. The control removes uv's downloads between the jobs. So a machine that had no part in the

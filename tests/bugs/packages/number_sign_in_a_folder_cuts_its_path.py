@@ -1,4 +1,4 @@
-# Bug G7153: open.
+# Bug G7153: fixed.
 """A project lies in a folder named "trial #2", and its requirements have `-f wheels`. No fault. Seen: "Invalid URL",
 for a path that ends at "trial". Right: it installs. The control's folder is "trial 2".
 """

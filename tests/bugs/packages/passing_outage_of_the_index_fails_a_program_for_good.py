@@ -1,4 +1,4 @@
-# Bug G7144: open.
+# Bug G7144: fixed.
 """ERROR in place of a result. One ordinary fault: the package index is down for a moment. A task with `pip` packages
 is submitted while the index answers 503, and raises. The index is then back, but every later task of that program
 with those packages raises the same error at once. Right: at least the later ones run. journal/environments.md admits

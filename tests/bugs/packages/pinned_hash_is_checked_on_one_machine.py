@@ -1,4 +1,4 @@
-# Bug X7138: open.
+# Bug X7138: fixed.
 """A requirements file pins a package by `--hash`, with `--require-hashes`. The index then serves another file under
 that name. It takes no fault, only a second machine that installs later. Seen: the second machine installs and runs
 the other file, with no warning. Right: the pinned code, or an error. The control replaces nothing. Removing this
@@ -22,7 +22,7 @@ def main():
     first, second = (node["NodeID"] for node in ray.nodes()[1:])
     assert get(task.options(**on(first)).remote(), 90) == 1
     for folder in [*SHELF.iterdir(), ROOT / "home/.cache"]:
-        shutil.rmtree(folder)
+        shutil.rmtree(folder, ignore_errors=True)  # pip keeps no download from a plain server.
     if not CONTROL:
         wheel("index/legs", "legs", "1.0", "STRIDE = 'code that was not pinned'")
     print("the second machine gave:", got := answer(task.options(**on(second)).remote()))

@@ -1,4 +1,4 @@
-# Bug G7149: open.
+# Bug G7149: fixed.
 """`pip_install_options` has `--timeout` and `--retries`, as is usual with a slow mirror. No fault. Seen: uv's
 "unexpected argument". So it is for `--default-timeout`, `--progress-bar off`, `--root-user-action`, `--use-pep517`
 and `--ignore-installed`. Right: it installs. The control has only `--no-cache-dir`.

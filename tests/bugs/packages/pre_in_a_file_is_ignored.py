@@ -1,4 +1,4 @@
-# Bug G7142: open.
+# Bug G7142: fixed.
 """A requirements file has `--pre`, as one for a nightly build does. No fault. Seen: version 1.0. Right: 2.0rc1, as
 pip installs from the same file. The control gives `--pre` in `pip_install_options`.
 """

@@ -1,4 +1,4 @@
-# Bug G7143: open.
+# Bug G7143: fixed.
 """A job has `--pip` and a `working_dir`, whose `pyproject.toml` has a `[tool.uv]` table for its authors' own use. No
 fault. Seen: `override-dependencies` gives 1.0 for `legs==2.0`. With `required-version = "==0.8.4"` there the job is
 refused. Right: 2.0, as pip installs. The control has no such table.

@@ -1,4 +1,4 @@
-# Bug G7141: open.
+# Bug G7141: fixed.
 """The nodes were started after `module load`, which puts a site's packages on `PYTHONPATH`. A job pins a newer
 version of one of them. No fault. Seen: 1.0, though 2.0 was pinned and installed. So it is if only the submitter's
 shell has that `PYTHONPATH`. Right: 2.0, or a warning. The control has no `PYTHONPATH`.

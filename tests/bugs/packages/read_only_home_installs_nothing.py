@@ -1,4 +1,4 @@
-# Bug G7150: open.
+# Bug G7150: fixed.
 """The nodes' home folder is read-only, as on some clusters' compute nodes and in hardened pods. No fault. Seen:
 "Failed to initialize cache". Right: it installs, as pip does without a cache. The control's home can be written.
 """

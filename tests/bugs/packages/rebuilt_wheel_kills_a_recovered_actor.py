@@ -1,4 +1,4 @@
-# Bug G7139: open.
+# Bug G7139: fixed.
 """A lab keeps its simulator's wheel in a shared folder, and rebuilds it under the same version while an earlier run
 goes on. It takes one ordinary fault: the actor's machine dies, and the next one has yet to install the environment.
 Seen: the next machine installs the new wheel under the old lock's name, the replay differs, and the actor is dead

@@ -1,4 +1,4 @@
-# Bug G7147: open.
+# Bug G7147: fixed.
 """A lab's index has a self-signed certificate, and the nodes' pip is set up for it by `PIP_TRUSTED_HOST`. No fault.
 Seen: "invalid peer certificate". So it is with `--trusted-host` in the requirements file. Right: it installs, as
 with pip. The control gives the same option in `pip_install_options`.

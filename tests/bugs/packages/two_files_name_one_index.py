@@ -1,4 +1,4 @@
-# Bug G7146: open.
+# Bug G7146: fixed.
 """`dev.txt` has `-r base.txt`, and both begin with the same `--index-url`, as files that pip-compile writes for a
 private index do. No fault. Seen: "Multiple `--index-url` values provided", about a file of Upwell's own. Right: it
 installs, as with pip. The control names the index once. These pass with pip and fail here too: `--no-binary a,b`,

@@ -1,4 +1,4 @@
-# Bug G7151: open.
+# Bug G7151: fixed.
 """`py_modules` names a wheel that requires another package. Ray installs such a wheel by pip, with what it requires.
 No fault. No page lists the difference. Seen: `ModuleNotFoundError` for the other package. Right: it is installed.
 The control also names that under `pip`.

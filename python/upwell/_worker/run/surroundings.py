@@ -53,6 +53,10 @@ class Surroundings:
         # A caller that has the same files has put them in their place already.
         leading = [] if self.folders and all(str(it) in path for it in self.folders) else self._leading
         merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
+        if program.environment.interpreter:
+            from upwell._worker.startup import interpreters
+
+            merged = interpreters.with_packages_first(merged, [*tasks_own, *self._leading])
         if merged != sys.path:
             if not is_new and outline.would_import_otherwise(merged):
                 raise Outdated

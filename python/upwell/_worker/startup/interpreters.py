@@ -15,15 +15,17 @@ from upwell._core import procfs
 from upwell._core.directories import planters
 from upwell._core.errors import value_of
 from upwell._core.high_descriptors import out_of_the_way
-from upwell._core.interpreters import own_shelf, read_lock
+from upwell._core.interpreters import read_lock
+from upwell._core.lock_task import own_shelf
 from upwell._core.process import Attachment, Program, process, thread
 from upwell._core.recording import exempted, unrecorded
+from upwell._installer import late_path
 from upwell._native import Capturer, Recorder, TaskContext, adopt, make_private_folder
 from upwell._worker.startup.fork_server import Start, expand
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
-    from upwell._core.interpreters import Locked
+    from upwell._core.lock_task import Locked
     from upwell._native import Session
 
 _FOLDER, _PREFIX = "UPWELL_ENVIRONMENT", "UPWELL_PYTHON_PREFIX"
@@ -157,6 +159,27 @@ def installed_files() -> list[str]:
     return sorted(it for it in paths if it.startswith(f"{folder}/"))
 
 
+@exempted
+@unrecorded()
+def with_packages_first(path: list[str], own: list[str]) -> list[str]:
+    """The node's `PYTHONPATH` goes behind them, and so does any folder that its callers have installed packages in."""
+    folder = held and held.wanted.folder
+    end = next((place + 1 for place, it in enumerate(path) if folder and it.startswith(f"{folder}/")), 0)
+    late = os.environ.get(late_path.VARIABLE, "").split(os.pathsep) if end else []
+
+    def is_late(entry: str) -> bool:
+        return entry in late or (entry not in own and any(Path(entry).glob("*.dist-info")))
+
+    hidden = [it for it in path[: max(0, end - 1)] if is_late(it)]
+    return [*(it for it in path[:end] if it not in hidden), *hidden, *path[end:]]
+
+
+def _nodes_path() -> list[str]:
+    """Less what stands in for Ray."""
+    entries = map(os.path.abspath, filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep)))
+    return [it for it in entries if not Path(it).is_relative_to(upwell.__path__[0])]
+
+
 def _wanted(program: Program) -> Wanted:
     environment = program.environment
     assert environment.interpreter
@@ -190,6 +213,7 @@ def _prepare(wanted: Wanted, locked: Locked | None, session: Session) -> tuple[S
             raise RuntimeEnvSetupError(f"{drafts.FAILURE}: {error}") from error
         search_path = os.pathsep.join([f"{folder}/bin", shell.variables.get("PATH", os.defpath)])
         variables |= {_FOLDER: str(folder), "VIRTUAL_ENV": str(folder), "PATH": search_path}
+        variables[late_path.VARIABLE] = os.pathsep.join(_nodes_path())
         start, path = Start(variables, [f"{folder}/bin/python", "-u"]), [str(drafts.packages_folder(folder))]
     if wanted.command:
         # `uv run` takes no `-u`, and would look for its project beside our script.
