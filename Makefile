@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml deploy/guided/upwell.profdata $(
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build profile test test-short test-last test-long test-tools lint lint-source lint-imports lint-stub test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
-.PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
+.PHONY: first-release second-release third-release fourth-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
@@ -33,14 +33,14 @@ test test-long: export CARGO_INCREMENTAL ?= 0
 
 # The short suite: see docs/testing.md. What only computes runs side by side. Each stage with real nodes has the machine to itself.
 test:
-	$(SIDE_BY_SIDE) build lint test-rust site third-release
+	$(SIDE_BY_SIDE) build lint test-rust site fourth-release
 	$(MAKE) --no-print-directory --keep-going test-short test-last
 
 test-short: build .venv/short-tools
 	grep '^[^#]' tests/short-suite.txt | xargs --delimiter '\n' \
 		$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) * 3 + 7) / 8 ))) --durations 10 -m "not alone and not heavy"
 
-test-last: build .venv/short-tools third-release
+test-last: build .venv/short-tools fourth-release
 	$(PYTEST) tests/test_documents.py
 	$(PYTEST) --numprocesses 2 tests/test_small_chaos.py tests/test_released.py -m "not older_release"
 
@@ -91,7 +91,7 @@ test-rust: .venv/build-tools rust-tools
 # Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-tools: build .venv/dev-tools system-tools first-release second-release third-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done \
+test-tools: build .venv/dev-tools system-tools first-release second-release third-release fourth-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done \
 	build/verl/.done
 
 # The tests of recovery on the oldest and the newest Python, which micromamba fetches.
@@ -120,7 +120,7 @@ build/pythons/%/bin/python: | micromamba
 		"pytorch=*=cpu_generic*" jax "jaxlib=*=cpu*"
 
 # Their wheels, built once from this repository's history, for the tests of upgrades.
-first-release second-release third-release: %-release: .venv/build-tools
+first-release second-release third-release fourth-release: %-release: .venv/build-tools
 	tests/released/build-wheel $(PYO3_PYTHON) $*
 
 # One queue for all that may share the machine: tests/conftest.py orders it.

@@ -19,7 +19,8 @@ from unittest import mock
 import pytest
 
 import upwell
-from support import PATIENCE_S, LocalCluster, until
+from packaging_tools import make_wheel
+from support import PATIENCE_S, LocalCluster, until, write_files
 from upwell._remote.interface import Interface
 
 PROGRAMS = Path(__file__).with_name("released")
@@ -228,7 +229,7 @@ def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_i
     assert contents() == before
 
 
-@pytest.mark.parametrize("release", [older("second"), "third"])
+@pytest.mark.parametrize("release", [older("second"), older("third"), "fourth"])
 def test_a_later_releases_folder_opens_and_its_work_ends_rightly(installed, release):
     installed.install_release(release, installed.site)
     installed.begin_work()
@@ -244,7 +245,7 @@ def test_a_later_releases_folder_opens_and_its_work_ends_rightly(installed, rele
     installed.check_imaged()
 
 
-@pytest.mark.parametrize("release", [older("second"), "third"])
+@pytest.mark.parametrize("release", [older("second"), older("third"), "fourth"])
 def test_a_later_releases_inputs_are_replayed_as_they_were_recorded(installed, release):
     installed.install_release(release, installed.site)
     installed.up(3, 2)
@@ -253,6 +254,95 @@ def test_a_later_releases_inputs_are_replayed_as_they_were_recorded(installed, r
     installed.install_this_release()
     installed.start_upgraded()
     installed.run(PROGRAMS / "inputs.py", "check", installed.address, installed.folder)
+
+
+JOBS = {
+    "train.py": """
+        import os, sys, time
+        import upwell
+        from upwell.util.metrics import Counter
+
+        import lab
+
+        @upwell.remote
+        class Learner:
+            total = 0
+
+            def learn(self, step):
+                self.total += lab.reward(step, *FLAGS)
+                print("learnt", step, flush=True)
+                Counter("steps").inc()
+                return self.total
+
+        FLAGS = sys.argv[2:]
+        learner = Learner.remote()
+        for step in range(4):
+            while step == 2 and not os.path.exists(sys.argv[1]):
+                time.sleep(0.05)
+            print("total", upwell.get(learner.learn.remote(step)), flush=True)
+        print(os.environ["COLOUR"], *(__import__(it).VERSION for it in os.environ["PACKAGES"].split()))
+        sys.exit(int(os.environ["STATUS"]))
+        """,
+    "lab.py": """
+        def reward(step, bug=None):
+            if bug and step == 2:
+                raise ValueError("a bug")
+            return step
+        """,
+}
+
+
+def test_the_last_releases_jobs_go_on_from_every_state(installed):
+    project, upgraded = write_files(installed.folder / "project", JOBS), installed.folder / "upgraded"
+    make_wheel(project / "wheels", "legs", "1.0")
+    (project / "requirements.txt").write_text("--no-index\n-f wheels\nlegs\n")
+
+    def command(*words):
+        done = subprocess.run(installed.command_line(*words), cwd=project, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+
+    def submit(name, *flags, arguments=(upgraded,), status=0, packages=""):
+        variables = "--env=COLOUR=red", f"--env=STATUS={status}", f"--env=PACKAGES={packages}"
+        command("submit", f"--name={name}", "--working-dir=.", *variables, *flags, "train.py", *arguments)
+
+    def lines(name, word):
+        texts = (json.loads(it)["text"] for it in installed.command("logs", name, "--json").splitlines())
+        return [it for it in texts if it.startswith(word)]
+
+    def states():
+        return {row["name"]: row["state"].split()[0] for row in installed.listed("jobs")}
+
+    installed.install_release("fourth", installed.site)
+    installed.up(3, 2)
+    submit("ended", arguments=[project])
+    submit("failed", arguments=[project], status=3)
+    submit("stopped")
+    submit("running", "--pip=requirements.txt", packages="legs")
+    submit("paused", "--pause-on-error", arguments=[project, "bug"])
+    submit("parked", "--cpus=6")
+    until(lambda: all(len(lines(it, "total")) == 2 for it in ("stopped", "running", "parked")))
+    command("stop", "stopped")
+    submit("urgent", "--cpus=6", "--priority=5")
+    submit("queued", "--cpus=6")
+    until(lambda: len(lines("urgent", "total")) == 2)
+    before = {name: name for name in ("ended", "failed", "stopped", "running", "paused", "parked", "queued")}
+    until(lambda: states() == before | {"urgent": "running"})
+    installed.down()
+
+    installed.install_this_release()
+    installed.up(3, 2)
+    until(lambda: states() == before | {"urgent": "running"})
+    (project / "lab.py").write_text("def reward(step, bug=None):\n    return step\n")
+    command("resume", "paused", "--reload")
+    upgraded.touch()
+    finished = "ended", "running", "paused", "parked", "urgent", "queued"
+    until(lambda: states() == before | dict.fromkeys(finished, "ended"))
+    for name in *finished, "failed":
+        assert lines(name, "total") == ["total 0", "total 1", "total 3", "total 6"], name
+        assert lines(name, "learnt") == [f"learnt {step}" for step in range(4)], name
+        assert lines(name, "red") == ["red 1.0" if name == "running" else "red"], name
+    assert lines("stopped", "total") == ["total 0", "total 1"]
+    assert sum(row["value"] for row in installed.listed("metrics") if row["name"] == "steps") == 7 * 4 + 2
 
 
 MOVES = {

@@ -76,7 +76,8 @@ class Notes(Reader):
 
 
 def stay_until_upgraded(name):
-    with upwell.unrecorded():
+    """From 0.3.0 on, a task's snapshot that may hold a secret does not outlast a stop of all nodes (R540)."""
+    with upwell.unrecorded(**({} if upwell.__version__ < "0.3" else {"saves": True})):
         with open(folder / f"{name}.began", "a") as began:
             began.write(".")
         while not (folder / "upgraded").exists():
