@@ -4,7 +4,9 @@ empty shard for good, even after `upwell forget --all`, so each join costs more 
 follows the living nodes. The control brings the same IDs back.
 """
 
-from tools.node_costs import *
+from pathlib import Path
+
+from harness import *
 
 
 def status():
@@ -34,11 +36,11 @@ def main():
                 *(f"--{flag}={value}" for flag, value in flags.items()),
             ]
             nodes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-        assert wait_until(lambda: sum(node["state"] == "ready" for node in status()["nodes"]) == 13, 60)
+        assert until(lambda: sum(node["state"] == "ready" for node in status()["nodes"]) == 13, 60)
         for node in nodes:
             node.kill()
             node.wait()
-        assert wait_until(lambda: sum(node["alive"] for node in status()["nodes"]) == 3, 60)
+        assert until(lambda: sum(node["alive"] for node in status()["nodes"]) == 3, 60)
         if not CONTROL:
             cli("forget", "--all")
             shutil.rmtree(f"{DIR}/spot")
