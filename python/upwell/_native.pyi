@@ -60,8 +60,9 @@ def working_folder() -> str:
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
 
-def listing(address: str, things: str) -> str:
-    """As `upwell list --json` has "actors", "tasks" or "jobs". By a node's socket, only that node's work."""
+def listing(address: str, things: str, driver: str | None = None) -> str:
+    """JSON of the `rows` that `upwell list` has of "actors", "tasks" or "jobs", and of the nodes that are `silent` or
+    `crowded`. By a node's socket, only that node's work. With a `driver`, only its own work that is not detached."""
 
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
@@ -1268,6 +1269,14 @@ class Variables:
         """The value that this step is to see. It is recorded if it `is_input`."""
 
     @staticmethod
+    def is_scratch(name: bytes) -> bool:
+        """Whether it is a name such as TMPDIR."""
+
+    @staticmethod
+    def keep_usable(name: bytes, former: bytes, present: bytes) -> bool:
+        """Whether a process can go on with the value that it had. A scratch folder that has gone is made again."""
+
+    @staticmethod
     def settle(name: bytes) -> None:
         """For the rest of this thread's span a lookup skips `look_up`, unless there is a change or `unsettle`."""
 
@@ -1568,6 +1577,9 @@ class Caller:
     def lack_of_room(self, size_bytes: int) -> str | None:
         """Why the thread's step is not to use an input of this size, if it is not. It may wait for room first."""
 
+    def is_next_in_history(self, template: Template, args: Outgoing) -> bool:
+        """Whether the thread is replaying, and made this submission next of those to the same callee."""
+
     def is_call(self, ref: ObjectRef[Any]) -> bool: ...
     def consume(self, result: ObjectRef[Any], count: int | None) -> None:
         """With None, the producer never waits for its reader again."""
@@ -1760,6 +1772,9 @@ class TaskContext:
     @staticmethod
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
+    @staticmethod
+    def explain_end_of(group: int) -> None:
+        """The process is about to signal this group, so its leader's end is no sign of a shutdown."""
     @staticmethod
     def set_outside_history(is_outside: bool) -> None:
         """While it is, a crash is not blamed on what the step has read."""

@@ -212,11 +212,11 @@ impl Node {
             Input::KilledForMemory(worker, kill) => self.shards.note_memory_kill(now, &mut self.commons, worker, kill),
             Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result } => {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);
-                if !last_result.is_some_and(|it| self.shards.take_last_result(now, &mut self.commons, session, *it)) {
-                    self.shards.handle_closed(now, &mut self.commons, session, true);
-                }
+                self.shards.handle_closed(now, &mut self.commons, session, true, last_result.map(|it| *it));
             }
-            Input::Closed { session, for_good } => self.shards.handle_closed(now, &mut self.commons, session, for_good),
+            Input::Closed { session, for_good } => {
+                self.shards.handle_closed(now, &mut self.commons, session, for_good, None)
+            }
         }
     }
 
@@ -621,7 +621,7 @@ impl Node {
     fn poll_departure(&mut self, now: Time) {
         let me = self.id();
         if self.departure.is_some() && self.shards.get(me.shard()).is_some_and(Shard::has_files_to_close) {
-            self.with_shard(now, me.shard(), Shard::close_files);
+            self.with_shard(now, me.shard(), |shard, _| shard.close_files());
         }
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);

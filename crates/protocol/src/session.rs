@@ -301,6 +301,9 @@ pub enum Op {
         object: ObjectId,
         digest: Digest,
     },
+    /// Answered by a [`Reply::Ready`], which is empty unless a submission with this digest is the next of its callee
+    /// that a replay has to repeat.
+    IsNextInHistory(Digest),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -394,7 +397,12 @@ impl Op {
                 | Op::Pin(_)
                 | Op::Cancel(_)
                 | Op::Consume { .. }
-        )
+        ) || self.is_kept_notice()
+    }
+
+    /// Whether it is for people to read, and yet enters the log.
+    pub fn is_kept_notice(&self) -> bool {
+        matches!(self, Op::Notify { notice: Notice::Job(_) | Notice::Measured(_), .. } | Op::Warn { .. })
     }
 
     /// Whether this may make a lasting difference that depends on its step's inputs.
@@ -443,6 +451,7 @@ impl Op {
             Op::Yield(yielded) => yielded.item.iter().flat_map(Value::holds).for_each(visit),
             Op::Consume { .. }
             | Op::IsCall(_)
+            | Op::IsNextInHistory(_)
             | Op::FindReference { .. }
             | Op::KeepGpus(_)
             | Op::MayRecord(_)
