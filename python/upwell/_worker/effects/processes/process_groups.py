@@ -34,10 +34,13 @@ _WAITS = {
     "torch.distributed": "monitored_barrier _broadcast_coalesced _verify_params_across_processes",
     "torch.distributed:Work": "wait",
     "torch.distributed:Reducer": "_rebuild_buckets",
-    "torch.futures:Future": "wait",
+    "torch.futures:Future": "wait value",
+    "torch:_C:Future": "wait value",
     "torch.autograd": "backward",
 }
 """Where a collective's error first comes to Python."""
+_POLLS = {"torch.distributed:Work": "is_completed", "torch.futures:Future": "done", "torch:_C:Future": "done"}
+"""These are true for a collective that has failed too."""
 _LOOKS, _LOOK_GAP_S = 6, 0.5
 """The others may be dying of the same cause."""
 _MEETING_S = 10.0
@@ -77,7 +80,17 @@ def _guard_waits() -> None:
 
         return wait
 
+    def guard_poll(real: Any, _name: str) -> Any:
+        def poll(work: Any) -> Any:
+            if has_ended := real(work):
+                with contextlib.suppress(Exception):
+                    work.wait()
+            return has_ended
+
+        return poll
+
     questions.replace_all(_WAITS, guard)
+    questions.replace_all(_POLLS, guard_poll)
 
 
 def _adapt(real: Any, _name: str) -> Any:
