@@ -27,6 +27,8 @@ _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 """Addresses, and the times that Tune puts in names."""
 _STATE_PREFIX = "experiment_state-"
 _GENERATORS = "_upwell_generators"
+_NODE_WAS_LOST = "its node was lost"
+"""Of an actor's death. That node may be back already, and be the driver's again."""
 
 _begun: collections.Counter[str] = collections.Counter()
 
@@ -106,8 +108,8 @@ def _fit_beside_driver(fit: Any, trainer: Any) -> Any:
         node = attached().session.node_id
         try:
             return fit(trainer)
-        except RayActorError:
-            if attached().session.node_id == node:
+        except RayActorError as error:
+            if attached().session.node_id == node and _NODE_WAS_LOST not in str(error):
                 raise
 
 
