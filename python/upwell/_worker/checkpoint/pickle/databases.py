@@ -8,7 +8,10 @@ import importlib
 import os
 import pickle
 import sys
+import weakref
+from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 from upwell._worker.replay import owned
 
@@ -78,7 +81,11 @@ def _connect(database: Any, options: dict[str, Any], contents: _Contents) -> Any
     contents = contents._replace(path=contents.path and owned.find(contents.path))
     if contents.path and not os.path.isfile(contents.path):  # SQLite would begin an empty one.
         raise pickle.UnpicklingError(f"the database {contents.path} is not on this machine: use a shared folder")
-    connection = sqlite3.connect(database if options.get("uri") else contents.path or database, **options)
+    if options.get("uri") and (uri := urlsplit(os.fsdecode(database))).scheme == "file":
+        database = f"{Path(contents.path).as_uri()}?{uri.query}"
+    else:
+        database = contents.path or database
+    connection = sqlite3.connect(database, **options)
     if contents.image:
         with contextlib.closing(sqlite3.Connection(":memory:")) as source:
             source.deserialize(contents.image)
@@ -104,6 +111,8 @@ def _repeat_counts(connection: Any, contents: _Contents) -> None:
             drop table temp.changes;
         """)
     connection._upwell_setup.earlier_changes = contents.total_changes - connection.total_changes
+    proxy = weakref.proxy(connection)
+    sys.modules["_sqlite3"].Connection.create_function(connection, "total_changes", 0, lambda: proxy.total_changes)
 
 
 def _set_up(connection: Any, state: tuple[dict[str, Any], list[Any], Any]) -> None:

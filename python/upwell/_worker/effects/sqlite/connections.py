@@ -124,6 +124,17 @@ class Connection(_sqlite3.Connection):
         asker = outside.asker()
         target.restore_from(asker and asker[0], back_up) if hasattr(target, "restore_from") else back_up()
 
+    def watch_callback(self, argument: Any) -> Any:
+        """A replay skips the statements on a file, and so whatever their callbacks do to the program's state."""
+        if not (callable(argument) and (session := getattr(self, "_upwell_session", None))):
+            return argument
+
+        def call(*args: Any) -> Any:
+            session.has_called_back = True
+            return argument(*args)
+
+        return call
+
     def go_live(self, method: str) -> None:
         """That is no statement, and needs the real connection to be as the code believes."""
 
@@ -132,7 +143,10 @@ def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
         if name in _DIRECT:
             self.go_live(name)
-        result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
+        watch = (lambda it: it) if keywords.get("deterministic") else self.watch_callback
+        given = [watch(it) for it in args], {key: watch(it) for key, it in keywords.items()}
+        real = getattr(_sqlite3.Connection, name)
+        result = sites.call_from(sys._getframe().f_back, real, self, *given[0], **given[1])
         if name in _UNREPEATABLE:
             self._upwell_setup.obstacle = name
         if name in (*_REPEATABLE, *RENEWABLE):  # One that is made again replaces the last.

@@ -182,6 +182,8 @@ class Session:
         """Of the connection, while that is open."""
         self.has_shown_row = False
         """The code has asked for a `lastrowid` in the open transaction."""
+        self.has_called_back = False
+        """Into the user's code, since the last transaction ended."""
         self.held: list[tuple[Statement, Outcome]] = []
         self._held_at: conflicts.Place = None
         """Where the first of those was found."""
@@ -336,6 +338,7 @@ class Session:
         has_committed = self._has_written and not outcome.in_transaction
         if has_committed and (outcome.error or not found.was_begun):
             commits.sync(self.files())
+        self._note_callbacks(outcome.in_transaction)
         found.end(outcome._replace(checksum=checksum, transaction_id=self._id_if(connection, outcome.in_transaction)))
         # Or else a process that went on from the reserve would be in doubt of this commit.
         if frame and has_committed and (not found.was_begun or outside.is_output_snapshot_in_reserve):
@@ -343,6 +346,13 @@ class Session:
         if isinstance(found.intent, Intent):
             commits.end(self.files()[0], found.intent)
         return outcome, cursor
+
+    def _note_callbacks(self, in_transaction: bool) -> None:
+        """The process is saved with the outcome. An open transaction is run again by a recovery, callbacks and all."""
+        if self.has_called_back and not in_transaction:
+            self.has_called_back = False
+            Nondeterminism.note()
+            Nondeterminism.take_for_draw()
 
     def _compare_commit(self, statement: Statement, checksum: int, commits_itself: bool) -> None:
         """What this connection commits may rest on the rows of another's open transaction."""
@@ -758,6 +768,7 @@ class Session:
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
                     outside.report_change(f"a long query's result in {self.path}")
             outcome = Outcome(*_batch_of(cursor), checksum=checksum)
+        self._note_callbacks(connection.in_transaction)
         if found:
             found.end(outcome._replace(transaction_id=self._id_if(connection, connection.in_transaction)))
         return outcome, cursor
