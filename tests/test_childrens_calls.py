@@ -49,11 +49,10 @@ def parent(name, folder, method, manner):
     assert child.exitcode == 0
 
 
-def kill_parent(start, cluster, folder, calls):
-    """Returns whether it was refused."""
+def is_refused(start, cluster, folder, manner):
     heard, has_raised = [], False
+    calls = int(manner not in ("no call", "own actor", "another cluster"))
     earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
-    folder.mkdir()
     (folder / "listener").write_text(str(os.getpid()))
     (folder / "address").write_text(cluster.address)
     with upwell.init(cluster.address, namespace="commands"):
@@ -70,14 +69,6 @@ def kill_parent(start, cluster, folder, calls):
         assert upwell.get(counter.add.remote(0)) == calls
     signal.signal(signal.SIGUSR1, earlier)
     return has_raised
-
-
-def is_refused(start, cluster, folder, manner):
-    """Another snapshot follows a child's change. If that comes between its call and the kill, nothing is run again,
-    and the kill has missed. The calls are counted each time."""
-    calls = int(manner not in ("no call", "own actor", "another cluster"))
-    kills = range(5 if manner == "after a snapshot" else 1)
-    return any(kill_parent(start, cluster, folder / str(it), calls) for it in kills)
 
 
 @pytest.mark.parametrize("manner", ["process", "pool", "after a snapshot", "no call"])

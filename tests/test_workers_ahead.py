@@ -34,8 +34,6 @@ PIPE_BYTES = 1 << 20
 
 @pytest.fixture
 def cluster(own_cluster, monkeypatch, request):
-    """A periodic savepoint that fell due just as the others were frozen would keep the worker from getting ahead."""
-    monkeypatch.setenv("UPWELL_SNAPSHOT_INTERVAL_S", "3600")
     monkeypatch.setenv("UPWELL_WORKERS_WAIT", getattr(request, "param", ""))
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address)
