@@ -1431,8 +1431,17 @@ class Recorder:
         """The same, and returns what `append` would have for the last to this file."""
 
     @staticmethod
-    def note_synced(receipt: bytes) -> None:
-        """The file has been synced since that append, so the log need not keep it."""
+    def note_synced(receipt: bytes, closes: bool) -> None:
+        """The file has been synced since that append, so the log need not keep it. If the worker `closes` the file, so
+        does the node, ahead of its next answer."""
+
+    @staticmethod
+    def await_node() -> None:
+        """Until it has served all that the worker has sent, and that is saved. It needs no output snapshot."""
+
+    @staticmethod
+    def raise_sync_error(descriptor: int) -> None:
+        """If the engine has failed to sync the file, and the program has yet to be told."""
 
     @staticmethod
     def doubt_new_change() -> None:
@@ -1495,10 +1504,13 @@ class Recorder:
 
 @final
 class ClockReader:
-    """`classify` gives a calling frame's site, or None for the real time."""
+    """`classify` gives a calling frame's site, or else None for the real time, or 0 if that is for a timeout."""
 
     def __new__(cls, clock: int, is_in_ns: bool, classify: Callable[[Any], int | None]) -> ClockReader: ...
     def __call__(self) -> Any: ...
+    @staticmethod
+    def watch_timeouts(listener: Callable[[], None]) -> None:
+        """The first listener is called ahead of each such reading."""
     def at(self, site: int) -> Any: ...
 
 @final
@@ -1670,6 +1682,10 @@ class Capturer:
         """Whether the cluster saves anything."""
 
     @property
+    def dropped_bytes(self) -> int:
+        """Of all the large values that it has read or put, and has no refs to any more."""
+
+    @property
     def made(self) -> int:
         """How many things the session has named."""
 
@@ -1725,6 +1741,9 @@ def watch_cache_fills(listener: Callable[[Any, Any, bool], object]) -> None:
 def hash_none_by_constant() -> None: ...
 def find_objects(is_wanted: Callable[[type], bool]) -> list[Any]:
     """All that anything leads to, and whose classes are wanted."""
+
+def hash_by_number(object: object) -> int:
+    """What the hash of a plain object would be, had its class not been given a `__hash__` of its own."""
 
 def number_plain_objects(older: list[Any]) -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
@@ -2074,6 +2093,9 @@ class Written:
     memory_bytes: int
     cpu_s: float
     """Of its writer."""
+
+def links_of(delta: Any) -> list[bytes] | None:
+    """The digest of the image or the delta that it follows, and its own."""
 
 def have_same_needs(one: bytes, other: bytes) -> bool:
     """Whether the same machines would do for both requirements."""

@@ -2,7 +2,7 @@
 
 use crate::jobs::JobNews;
 use crate::session::{Notice, Op, Request};
-use crate::{CallerId, Kind, ObjectId, Resources, Spec, TaskId, Value};
+use crate::{CallerId, Kind, MAX_ITEMS, ObjectId, Resources, Spec, TaskId, Value, Yield};
 
 /// Each result takes a place in its shard's tables as soon as it is submitted.
 pub const MAX_RETURNS: u32 = 1 << 20;
@@ -45,6 +45,7 @@ impl Request {
                 | Op::OutputSnapshot(_)
                 | Op::Append(_)
                 | Op::Synced(_)
+                | Op::SyncedOpen(_)
                 | Op::Hinted { .. }
                 | Op::IsNextInHistory(_)
         );
@@ -58,6 +59,7 @@ impl Request {
                 (1..=crate::appends::MAX_APPEND_BYTES).contains(&append.bytes.len()),
                 Invalid::Other("an append is empty, or too large"),
             )?,
+            Op::Yield(yielded) => yielded.validate()?,
             Op::Hold(objects) => holdable(objects)?,
             Op::Notify { notice: Notice::Job(note), .. } if let JobNews::Runs(result) = note.news => {
                 readable(&[result])?
@@ -76,6 +78,13 @@ impl Request {
             }
             holdable(&value.refs)
         })
+    }
+}
+
+impl Yield {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        let fits = self.index < MAX_ITEMS || (self.index == MAX_ITEMS && self.item.is_none());
+        require(fits, Invalid::Other("a generator may yield 1.4 billion items at most; call it again for more"))
     }
 }
 
@@ -134,4 +143,19 @@ fn holdable(ids: &[ObjectId]) -> Result<(), Invalid> {
 
 fn readable(ids: &[ObjectId]) -> Result<(), Invalid> {
     ids.iter().try_for_each(|id| require(id.is_value(), Invalid::NotAValue(*id)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_whose_ids_would_overflow_is_refused() {
+        let (digest, fingerprint) = Default::default();
+        let is_valid = |index, item| Yield { index, item, digest, fingerprint }.validate().is_ok();
+        assert!(is_valid(MAX_ITEMS - 1, Some(Value::done())) && is_valid(MAX_ITEMS, None));
+        assert!(!is_valid(MAX_ITEMS, Some(Value::done())));
+        let task = ObjectId::from_bytes([0; ObjectId::BYTES]).task;
+        assert!(task.receipt(MAX_ITEMS).index > MAX_ITEMS && !task.receipt(MAX_ITEMS).is_actor());
+    }
 }

@@ -53,8 +53,8 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError, exit_as_c_does, memory_file, run_c_exit_handlers},
         inputs::{
             ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, Sites, StepInputStream,
-            Variables, append_runs::AppendRun, continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
-            watch_cache_fills,
+            Variables, append_runs::AppendRun, continue_cpu_clocks, hash_by_number, hash_none_by_constant,
+            number_plain_objects, watch_cache_fills,
         },
         nondeterminism::{Nondeterminism, races::Races},
         preemption::{die_with_children, trap_warnings},
@@ -76,8 +76,8 @@ mod _native {
         heap::find_objects,
         images::{
             ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written, birth_ns, cache_libraries, capture_image,
-            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, replace_signal_handler,
-            restore_image, try_image,
+            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, links_of,
+            replace_signal_handler, restore_image, try_image,
         },
         jobs::JobNotes,
         leftovers::Leftovers,

@@ -9,6 +9,7 @@ mod level;
 mod order;
 mod pace;
 mod queue;
+mod recoveries;
 mod rounding;
 mod saving;
 mod shares;
@@ -17,7 +18,7 @@ mod spillback;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{
     BundleSlot, CallerId, Class, Duration, GroupId, Line, Load, Outlook, Resources, Shape, TaskId, Time, UNIT, Want,
@@ -33,6 +34,7 @@ use self::order::Choice;
 use self::pace::Pace;
 pub use self::queue::Arrival;
 use self::queue::Queue;
+use self::recoveries::Recoveries;
 pub use self::saving::max_wait_after;
 use self::saving::{Claim, Claimant};
 use self::shares::{Grant, Shares};
@@ -47,6 +49,8 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 /// A crowded node has many slots for brief tasks, and no processor time to spare for moving them. So they leave only
 /// once they have waited this long.
 const CROWDED_WAIT: Duration = Duration::from_millis(500);
+/// A displaced actor that is only waiting for its turn to fill memory would have to wait on another node too.
+const PACED_WAIT: Duration = Duration::from_secs(5);
 /// Less steal than this is not worth moving an actor for. More than that is not believed.
 const NOTABLE_STEAL_PERCENT: u32 = 25;
 const MOST_STEAL_PERCENT: u32 = 90;
@@ -99,6 +103,8 @@ pub struct Local {
     debts: BTreeMap<TaskId, i64>,
     /// The same for a parked job's actors, once that goes on.
     lent_by_actors: BTreeMap<TaskId, i64>,
+    /// Those with debts that cannot be moved.
+    staying: BTreeSet<TaskId>,
     is_machine_missing: bool,
     claims: BTreeMap<Claimant, Claim>,
     /// The claims are not reviewed before this.
@@ -107,6 +113,7 @@ pub struct Local {
     retry_at: Option<Time>,
     blocked: Blocked,
     pace: Pace,
+    recoveries: Recoveries,
     crowd: Crowd,
     fullness: Fullness,
     actors: u32,
@@ -140,12 +147,14 @@ impl Local {
             shares: Shares::default(),
             debts: BTreeMap::new(),
             lent_by_actors: BTreeMap::new(),
+            staying: BTreeSet::new(),
             is_machine_missing: false,
             claims: BTreeMap::new(),
             look_at: Time(0),
             retry_at: None,
             blocked,
             pace,
+            recoveries: Recoveries::default(),
             crowd: Crowd::new(cores),
             fullness: Fullness::new(cores),
             actors: 0,
@@ -202,6 +211,17 @@ impl Local {
     /// A full node that is this small has no core for its own loop. A larger one would delay many to disturb few.
     pub fn wants_batches(&self) -> bool {
         self.is_full() && self.crowd.cores <= MOST_CORES_FOR_BATCHES
+    }
+
+    /// Tells for how many displaced actors the machine has memory to spare.
+    pub fn set_room_for_recoveries(&mut self, places: u32) {
+        self.recoveries.set_places(places);
+    }
+
+    /// Whether the machine's memory keeps displaced actors waiting, here or elsewhere.
+    pub fn turns_recoveries_away(&self) -> bool {
+        let has_any = || self.queues.keys().any(|(shape, ..)| shape.class == Class::DisplacedActor);
+        self.recoveries.is_cramped() && (self.is_machine_missing || has_any())
     }
 
     /// Tells how much of the cores' time goes to other virtual machines.
@@ -292,7 +312,7 @@ impl Local {
 
     fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_forwarded_task: bool) {
         let Arrival { work_item, program, shape, function, depth, run_time, fetched_bytes } = arrival;
-        let queue = self.queue_for(now, (shape, mobility, program), run_time);
+        let queue = self.queue_for(now, work_item, (shape, mobility, program), run_time);
         queue.has_forwarded_tasks = is_forwarded_task;
         queue.refetch_time = fetch_time(fetched_bytes).min(RELUCTANCE);
         queue.note_run_time(run_time);
@@ -300,12 +320,13 @@ impl Local {
         self.load.queued += 1;
     }
 
-    fn queue_for(&mut self, now: Time, key: Key, run_time: RunTime) -> &mut Queue {
-        let rounded = self.rounded(&key);
-        let is_rounded = rounded.is_some();
-        let key = (rounded.unwrap_or(key.0), key.1, key.2);
+    fn queue_for(&mut self, now: Time, work_item: TaskId, mut key: Key, run_time: RunTime) -> &mut Queue {
+        let asked = self.rounded(&key).map(|rounded| std::mem::replace(&mut key.0, rounded).resources);
         let queue = self.queues.entry(key).or_insert_with(|| Queue::new(now, run_time));
-        queue.is_rounded |= is_rounded;
+        if let Some(asked) = asked {
+            queue.least = Some(queue.least.as_ref().unwrap_or(&asked).clone().at_most(&asked));
+            queue.asked.insert(work_item, asked);
+        }
         queue
     }
 
@@ -326,7 +347,7 @@ impl Local {
 
     /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper work item, so such
     /// a one starts even if the node is overcommitted.
-    pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u16) -> Option<TaskId> {
+    pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u32) -> Option<TaskId> {
         let debt = (-self.load.free.cpu).max(0);
         self.set_lent(lender, true);
         self.load.free.cpu += debt;
@@ -337,9 +358,9 @@ impl Local {
         started
     }
 
-    fn start_from(&mut self, now: Time, least_depth: u16) -> Option<TaskId> {
+    fn start_from(&mut self, now: Time, least_depth: u32) -> Option<TaskId> {
         let Choice { key, end, backfills_until } = self.choose(now, least_depth)?;
-        let work_item = self.pop_with(&key, |queue| {
+        let (work_item, asked) = self.pop_with(&key, |queue| {
             queue.served_at = now;
             queue.pop_next(now, end)
         })?;
@@ -347,7 +368,9 @@ impl Local {
         self.spillback.note_started();
         self.fullness.note_started();
         let (mut taken, _, program) = key;
+        taken.resources = asked.unwrap_or(taken.resources);
         if taken.class == Class::DisplacedActor {
+            self.recoveries.note_started(now);
             taken.resources.cpu = self.borrow_cpu(work_item, taken.resources.cpu);
         }
         self.load.free.subtract(&taken.resources);
@@ -363,7 +386,8 @@ impl Local {
 
     /// Takes a program's next work item of this shape if it is `wanted`, to run on what another work item has taken.
     pub fn take_next(&mut self, shape: &Shape, program: CallerId, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
-        let mut alike = self.queues.iter_mut().filter(|(key, _)| key.2 == program && key.0 == *shape);
+        let mut alike =
+            self.queues.iter_mut().filter(|(key, queue)| key.2 == program && key.0 == *shape && queue.asked.is_empty());
         let (work_item, emptied) =
             alike.find_map(|(key, queue)| Some((queue.pop_if(&wanted)?, (queue.len == 0).then(|| key.clone()))))?;
         self.spillback.note_started();
@@ -376,7 +400,7 @@ impl Local {
     /// Returns a work item that was taken to the head of its queue.
     pub fn put_back(&mut self, now: Time, arrival: Arrival, mobility: Mobility) {
         let Arrival { work_item, program, shape, function, depth, .. } = arrival;
-        let queue = self.queue_for(now, (shape, mobility, program), RunTime::default());
+        let queue = self.queue_for(now, work_item, (shape, mobility, program), RunTime::default());
         queue.admit(depth).put_back(now, work_item, function);
         self.load.queued += 1;
     }
@@ -464,6 +488,7 @@ impl Local {
         earliest([
             self.blocked.deadline(),
             self.pace.deadline(),
+            self.recoveries.deadline(),
             self.retry_at,
             self.saving_ends_at(),
             self.fullness.deadline(),
@@ -471,7 +496,7 @@ impl Local {
     }
 
     /// A blocked task lends out its CPU.
-    pub fn block(&mut self, task: TaskId, depth: u16) -> BlockedPeriod {
+    pub fn block(&mut self, task: TaskId, depth: u32) -> BlockedPeriod {
         if is_coreless(self.set_lent(task, true)) {
             self.pace.note_stopped();
         }
@@ -518,6 +543,7 @@ impl Local {
                 Mobility::OversubscribedTask => since + LEAST_MOVE_TIME,
                 _ if !self.load.capacity.covers(&shape.resources) => return Some((key, queue, since)),
                 Mobility::Settled => return None,
+                _ if shape.class == Class::DisplacedActor && self.recoveries.is_pacing() => since + PACED_WAIT,
                 Mobility::Reluctant => since + RELUCTANCE,
                 _ if self.joins_crowd(key, queue) => since + CROWDED_WAIT,
                 Mobility::ForwardedTask => queue.visit_ends_at(self.costs, self.task_cores()),
@@ -571,7 +597,7 @@ impl Local {
         let key = alike.find(|(key, queue, at)| is_willing(key, queue, *at))?.0.clone();
         drop(alike);
         self.spillback.note_passed();
-        self.pop_with(&key, Queue::pop_shallowest)
+        self.pop_with(&key, Queue::pop_shallowest).map(|(work_item, _)| work_item)
     }
 
     /// Gives up every waiting work item that could run elsewhere.
@@ -591,14 +617,20 @@ impl Local {
         work_items
     }
 
-    fn pop_with(&mut self, key: &Key, pop: impl FnOnce(&mut Queue) -> Option<TaskId>) -> Option<TaskId> {
+    /// With what it has asked for, if that is less than the key says.
+    fn pop_with(
+        &mut self,
+        key: &Key,
+        pop: impl FnOnce(&mut Queue) -> Option<TaskId>,
+    ) -> Option<(TaskId, Option<Resources>)> {
         let queue = self.queues.get_mut(key)?;
         let work_item = pop(queue)?;
+        let asked = queue.asked.remove(&work_item);
         if queue.len == 0 {
             self.remove_queue(key);
         }
         self.load.queued -= 1;
-        Some(work_item)
+        Some((work_item, asked))
     }
 
     fn remove_queue(&mut self, key: &Key) -> Queue {

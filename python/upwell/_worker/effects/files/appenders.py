@@ -53,6 +53,8 @@ class Appender(LoggedWriter):
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self._output_snapshots_tried = self._unrecorded_bytes = 0
         self._run: AppendRun | None = None
+        self._open_receipt: bytes | None = None
+        """The last that has been synced. The node has the file open until it is given this again."""
         self._has_appended = False
         self._doubted_from: int | None = None
         """Appends that were given back may be in the file, from here on."""
@@ -288,6 +290,7 @@ class Appender(LoggedWriter):
             return self._write_between_saves(request, data)
 
         def write_now() -> int:
+            Recorder.raise_sync_error(self.descriptor)
             count = write(self.descriptor, data)
             # A replay could not tell where a torn one lies among others' lines.
             is_alone = self._last and self._last[1].position + count == self.tell()
@@ -315,10 +318,19 @@ class Appender(LoggedWriter):
         receipt, self._receipt = self._receipt, None
         disks.sync(self.descriptor)
         if receipt:
-            for other in [it for it in list(handles.by_descriptor.values()) if it.inode == self.inode]:
-                other.end_run()  # The node may close the file now.
-            Recorder.note_synced(receipt)
+            self._open_receipt = receipt
+            Recorder.note_synced(receipt, False)
         return bool(receipt)
+
+    def _forget(self) -> None:
+        """Until the node has closed the file too, that could not be run, and has the node's mark."""
+        super()._forget()
+        receipt, self._open_receipt = self._open_receipt, None
+        if receipt:
+            for other in [it for it in list(handles.by_descriptor.values()) if it.inode == self.inode]:
+                other.end_run()
+            Recorder.note_synced(receipt, True)
+            Recorder.await_node()
 
     def _note_lines(self, data: Any, *, is_alone: bool) -> None:
         """They end at its position, unless another thread or a fork has moved that."""
