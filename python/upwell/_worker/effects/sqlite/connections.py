@@ -143,7 +143,7 @@ def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
         if name in _DIRECT:
             self.go_live(name)
-        watch = (lambda it: it) if keywords.get("deterministic") else self.watch_callback
+        watch: Callable[[Any], Any] = (lambda it: it) if keywords.get("deterministic") else self.watch_callback
         given = [watch(it) for it in args], {key: watch(it) for key, it in keywords.items()}
         real = getattr(_sqlite3.Connection, name)
         result = sites.call_from(sys._getframe().f_back, real, self, *given[0], **given[1])
