@@ -55,6 +55,10 @@ class Surroundings:
         if leading and ray_libraries.FOLDER in path:  # A folder of PYTHONPATH may have the real Ray.
             leading = [*map(str, self.folders), ray_libraries.FOLDER, *leading]
         merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
+        if program.environment.interpreter:
+            from upwell._worker.startup import interpreters
+
+            merged = interpreters.with_packages_first(merged, [*tasks_own, *self._leading])
         if merged != sys.path:
             if not is_new and outline.would_import_otherwise(merged):
                 raise Outdated
