@@ -1,4 +1,4 @@
-# Bug S7009: open.
+# Bug S7009: fixed.
 """CRASH, with no fault: a worker aborts if a native library opens a file as one of its threads ends. The library
 keeps totals for each thread, and appends them to its log in the destructor of a pthread key. A task uses it from a
 thread pool. The worker aborts with "cannot access a Thread Local Storage value during or after destruction", at

@@ -1,4 +1,4 @@
-# Bug S7012: open.
+# Bug S7012: fixed.
 """HANG, with no fault: a task's forked child stops for good at its first look at `os.environ`. One thread of the
 task is in a native library that keeps calling `getenv`. The main thread forks children, which read one variable and
 end. One in some hundreds never ends, so a `Pool` or a `join` would wait for ever. The library here does nothing

@@ -1,4 +1,4 @@
-# Bug S7010: open.
+# Bug S7010: fixed.
 """CRASH, with no fault: a driver's forked child dies of SIGSEGV when it lets go of an array that came from the
 cluster. The driver has put a value of over 2 MB, has kept an array that it got, and has called `shutdown()`. It then
 forks, as `multiprocessing` does. The child computes new arrays and drops the old one. Right: it ends with 0, as it
