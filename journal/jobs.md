@@ -13,13 +13,13 @@ after a restart not at all. `upwell logs` had 2,048 lines of all programs togeth
 | **A table in the shard of the driver that submitted it** | Chosen. That shard already has the job's result, warnings and sources, and hears its prints |
 
 Only the last was built. No node can read a result, so the script's process, or its node after a crash, sends the status just ahead of it. The core has no wall clock, and a worker that read one would have that recorded, so the runtime stamps each note.
-A name is checked against the listing, and is also claimed by the script's actor, which settles a race. `upwell wait` reads the result while that is retained, and afterwards the kept output.
+A name is claimed in the registry by the script's actor, and [kept while the job is listed](bugs/O7094-two-jobs-get-one-name.md). `upwell wait` reads the result while that is retained, and afterwards the kept output.
 
 ## Output
 
 A print is a record in its worker's shard, and a message from there. So it is saved with whatever follows it, and arrives once. A plain notice would be lost whenever either shard changed hands. Nobody waits for these records, so they cause no flush of their own.
 
-A step that had not finished prints again when it is replayed. A script's bytes have offsets. Any other print has a key: a hash of its step, its number within the step, and its text. The job remembers 32,768 keys. A count alone would drop the lines of a retry that says
+This paragraph, and the last but one on metrics, describe 0.3.0: [the present design](exact-output.md) has replaced them. A step that had not finished prints again when it is replayed. A script's bytes have offsets. Any other print has a key: a hash of its step, its number within the step, and its text. The job remembers 32,768 keys. A count alone would drop the lines of a retry that says
 something else, and would be misled by two shards' messages overtaking each other. Recording each print as an input would have been exact without a limit, but then printing would change what a crash forgets.
 
 Output is kept in the tables, as zstd blocks of 64 kB, and so is in each snapshot of its shard. That is why it is limited to 16 MB a job and 64 MB a shard. Blobs would allow more, but only a client can write one.

@@ -9,7 +9,7 @@
 | A placement group for each claim | No priorities, and a job's own groups would not fit inside it |
 | **A thread beside a node, which keeps no state** | Chosen. It reads what `upwell list` could, and tells each job's shard how that job stands |
 
-Only the last was built. Every node asks itself once a second whether a job waits in its shards. The one that lists the first waiting job makes the plan, and does nothing while a shard or a node is silent. Two may both take themselves for that one, so a plan must hold for two looks. Should both still act, two jobs run that do not fit, as any two could before.
+Only the last was built. Every node asks itself once a second whether a job waits in its shards. The one that lists the first waiting job makes the plan, and waits [up to 15 s](bugs/O7083-broken-link-stops-the-job-queue.md) for a shard or a node that is silent. Two may both take themselves for that one, so a plan must hold for two looks. Should both still act, two jobs run that do not fit, as any two could before.
 
 **Queueing.** The script's actor takes a *ticket* as its argument. The job's shard makes that object, and seals it when told, so the queue is as durable as any call.
 The order is strict, since filling gaps needs run times that nobody knows. Short tasks are not counted against a claim: they give their cores back, and programs share them evenly.

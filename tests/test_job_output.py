@@ -97,6 +97,70 @@ def test_each_line_is_kept_once_and_each_update_counted_once_through_deaths_and_
     assert figures_of(own_cluster) == counts | others
 
 
+SORTS = """
+    import os, subprocess, sys, threading, time, ray
+    from concurrent.futures import ThreadPoolExecutor
+    from ray.util.metrics import Counter, Gauge
+
+    def tick(by, number):
+        time.sleep(0.05)
+        print(f"{by} {number}\\n{by} again\\n", end="")
+        print(f"{by} once more\\n", end="")
+        Counter("ticks", tag_keys=("by", "kind")).inc(1, {"by": by, "kind": str(number % 3)})
+
+    def pooled(by):
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(tick, [by] * 450, range(450)))
+
+    @ray.remote(num_cpus=0)
+    class Worker:
+        def begin(self):
+            Gauge("envs").set(10)
+
+        def pooled(self):
+            pooled("actor")
+
+    @ray.remote(num_cpus=0, checkpoint="pickle")
+    class Pickled:
+        def run(self):
+            number = 0
+            while number < 200:
+                tick("pickled", number)
+                number += 1
+                ray.savepoint()
+
+    workers = [Worker.remote() for _ in range(3)]
+    ray.get([it.begin.remote() for it in workers])
+    helper = subprocess.Popen("echo helper 0; sleep 0.2; echo helper 1 >&2", shell=True)
+    print("beside 0")
+    helper.wait()
+    os.system("echo system 0")
+    refs = [ray.remote(pooled).remote("task"), workers[0].pooled.remote(), Pickled.remote().run.remote()]
+    pooled("script")
+    ray.get(refs)
+    ray.get([it.begin.remote() for it in workers])
+"""
+
+
+def test_threads_commands_and_pickled_actors_are_kept_and_counted_once_and_gauges_summed(own_cluster, tmp_path):
+    own_cluster.up(4, 2)
+    own_cluster.command("submit", "--name", "run", write_files(tmp_path, {"job.py": SORTS}) / "job.py")
+    until(lambda: "pickled 60\n" in own_cluster.command("logs", "run"))
+    own_cluster.kill(own_cluster.node_of("Worker"))
+    own_cluster.down()
+    own_cluster.command("up")
+    waited = own_cluster.run("wait", "run")
+    assert waited.returncode == 0, waited.stderr
+    text, figures = own_cluster.command("logs", "run", "-f"), figures_of(own_cluster)
+    for author, count in {"task": 450, "actor": 450, "script": 450, "pickled": 200}.items():
+        assert sorted(numbers_by(author, text)) == list(range(count)), author
+        assert text.count(f"{author} once more") == count, author
+        assert sum(figures["ticks", author, kind][0] for kind in "012") == count, author
+    for shown in text, waited.stdout + waited.stderr:
+        assert [sorted(numbers_by(it, shown)) for it in ("helper", "beside", "system")] == [[0, 1], [0], [0]]
+    assert figures["envs",] == (30, None)
+
+
 def test_all_kinds_of_output_are_kept_as_whole_lines(shared_cluster, tmp_path):
     source = r"""
         import atexit, ctypes, os, sys, time, upwell

@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. HANG of the urgent job, for as long as the other runs. No fault. On 6 CPUs a job claims 2 and comes to hold 6, which "counts as more". A job with `--cpus 4 --priority 10` has it parked. But the parked job goes on in the very moment that the urgent one starts, and takes all six cores back. The urgent job is listed as running, and its four actors wait until the other job has ended. They should start within about 20 s. With `--control` the first job claims 6, stays parked, and they do.
 
-**Cause, from reading.** `Scene::plan` (crates/watch/src/admission/mod.rs:187) admits a parked job by its claim alone. What it had held is forgotten once that is given up, so its 2 CPUs fit beside the urgent job's 4. Only a waiting job has others parked, and both now count as running.
+**Cause.** A parked job was admitted again by its claim alone.
 
-**Fix.** None yet. The tester proposed: note what a job was charged as it was parked, and admit it again by that.
+**Fix.** Its standing now has what it was charged as it was parked, and it waits for that much.
 
 **Test.** `tests/bugs/jobs/parked_job_takes_its_cores_back_at_once.py`.

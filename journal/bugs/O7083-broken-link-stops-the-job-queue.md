@@ -2,9 +2,9 @@
 
 **Found by** a tester of 0.3.0. HANG. One ordinary fault: one link between two living nodes of four is broken. The cluster bypasses it, all nodes stay ready, and a job with no claim runs. But a job with `--cpus 1` stays queued on an idle cluster of 8 CPUs for as long as the link is broken, and `explain` says "for a moment longer". It starts within seconds once the link is healed. With `--control` no link is broken, and it starts at once. By the same code a parked job does not go on, and jobs that hold each other up are not parted (not tried).
 
-**Cause, from reading.** The node that lists the first waiting job dials every other node itself, with no relay, and plans nothing unless all of them have answered (`is_whole`, crates/watch/src/admission/mod.rs:62, in `carry_out_plan`). So any one of its links stops the queue of the whole cluster.
+**Cause.** The node that makes the plan dialled every other itself, and did nothing unless all nodes and shards had answered.
 
-**Fix.** None yet. The tester proposed: ask through the nodes' own relayed connections, or let another node make the plan. Have `explain` name the node that does not answer.
+**Fix.** Every question and command of a watcher is tried by way of two other nodes if it fails, through the relays that drivers use. A node or a shard that stays silent for 15 s is left out of the plan, and `explain` names it meanwhile. The cost: a command waits 4 s for a frozen node, and not 2.
 
 **Test.** `tests/bugs/jobs/broken_link_stops_the_job_queue.py`.
 

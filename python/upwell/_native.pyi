@@ -88,19 +88,35 @@ class JobNotes:
     def runs(self, driver: str, result: bytes) -> None:
         """The job is listed from now on, and ends with this result."""
 
+    def identified(self, driver: str, program: str) -> None:
+        """By the ID that its runtime context gives."""
+
+    @staticmethod
+    def timeouts_begin_in_s(socket: str, driver: str) -> float | None:
+        """As the node behind that socket has it. None unless the job has been parked."""
+
     def joined(self) -> None:
         """What this worker writes to its descriptors is to be kept."""
 
     def wrote(self, driver: str, place: tuple[bytes, int, int], data: bytes, needs_output_snapshot: bool, /) -> None:
         """`place` is the script's step, its descriptor, and an offset in that stream."""
 
-    def printed(self, driver: str, origin: tuple[int, int, str], text: str, needs_output_snapshot: bool, /) -> None:
-        """As `Session.print`. `origin` is a key that a replay repeats, or 0, then a descriptor and a source."""
+    def printed(
+        self,
+        driver: str,
+        place: tuple[bytes, int, int] | None,
+        origin: tuple[int, str],
+        text: str,
+        needs_output_snapshot: bool,
+        /,
+    ) -> None:
+        """As `Session.print`. `place` is a step, a number and a key, and `origin` a descriptor and a source."""
 
     def measured(
         self,
         driver: str,
         step: tuple[bytes, int] | None,
+        key: int | None,
         changes: list[tuple[tuple[str, str, str, tuple[tuple[str, str], ...]], str, float, float]],
         needs_output_snapshot: bool | None,
     ) -> None:

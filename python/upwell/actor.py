@@ -103,7 +103,7 @@ class ActorClass(Remote, Generic[_Instance]):
                 options["name"] = names.for_library()
         is_detached = options.get("lifetime") == "detached"
         if is_detached and attachment.program.mark:
-            attachment = attachment._replace(program=attachment.program.changed(mark=0))
+            attachment = attachment._replace(program=attachment.program.changed(mark=0, is_detached_from_job=True))
         name, deterministic = options.get("name"), options.get("deterministic", False)
         concurrency = extras.concurrency_of(options, decode(self._interface).is_async)
         placed = placement.place_actor(self.__name__, options, attachment)

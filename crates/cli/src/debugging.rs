@@ -160,7 +160,7 @@ fn show(notice: Notice) {
         Notice::Stdout { text, .. } => print!("{text}"),
         Notice::Stderr { text, .. } => eprint!("{text}"),
         Notice::Warning(text) => eprintln!("upwell: warning: {text}"),
-        Notice::Saved(_) | Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) => {}
+        Notice::Saved(_) | Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) | Notice::MeasuredOnce(..) => {}
     }
 }
 

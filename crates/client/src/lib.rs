@@ -27,7 +27,7 @@ pub use threads::context::is_checkpointing;
 pub use threads::host::{Host, Plain};
 pub use threads::mutex::Mutex;
 pub use transport::status::{
-    Report, Viewing, command, inquire, inquire_local, local_status, observe, observe_local, status, survey,
+    Report, Viewing, Way, command, inquire, inquire_local, local_status, observe, observe_local, status, survey,
 };
 pub use upwell_session::{CaptureStage, Delivery, Order};
 pub use values::digest::{digest, op as pickle_opcodes, stand_in};

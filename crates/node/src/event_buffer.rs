@@ -142,7 +142,7 @@ impl EventBuffer {
         let (source, text) = match notice {
             Notice::Stdout { source, text } | Notice::Stderr { source, text } => (source.as_str(), text),
             Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("upwell", text),
-            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) => return,
+            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) | Notice::MeasuredOnce(..) => return,
         };
         push(&mut self.prints, PRINTS, Print { at_us: now.0, source: source.into(), text: tail(text, PRINT_BYTES) });
     }

@@ -55,6 +55,18 @@ pub enum JobNews {
         claim: Claim,
     },
     Stands(Standing),
+    /// A `Printed` by a step, whose `number`th print it is. The step's own shard keeps it once, however long it runs.
+    /// The number is 0 for an actor's thread that belongs to no call, and `step` then has no meaning.
+    PrintedAt {
+        step: TaskId,
+        number: u64,
+        key: u64,
+        stream: Stream,
+        source: String,
+        text: String,
+    },
+    /// The ID by which its own code knows the job. From now on its name is kept for as long as it is listed.
+    Identified(String),
 }
 
 /// The part of the cluster that a job waits for, and that is counted as its own while it runs.
@@ -77,6 +89,11 @@ pub enum Standing {
     Yielded {
         holder: CallerId,
         room: i64,
+    },
+    /// Parked for a more urgent job. It was charged so many [`crate::UNIT`]s, and goes on once that much is free.
+    MadeWay {
+        cpu: i64,
+        gpus: i64,
     },
 }
 
@@ -106,6 +123,8 @@ pub struct Holding {
     pub keeps_no_history: bool,
     /// Some work that parking would leave running has more than cores to lend.
     pub is_immovable: bool,
+    /// Of a parked job, the first of another program's calls that one of its actors has yet to answer.
+    pub awaited: Option<TaskId>,
 }
 
 /// What a task, an actor or a group that could start is waiting for.
@@ -214,6 +233,8 @@ pub enum JobQuery {
     Requests,
     /// By a `bool`: whether a job has ended a while ago, and may still have actors.
     HasLingering,
+    /// By an `Option<i64>`: in how many microseconds this job's timeouts begin to count, if it has been parked.
+    TimeoutsBegin(CallerId),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -233,6 +254,8 @@ pub struct JobReport {
     /// Whether `id` can still be read.
     pub is_readable: bool,
     pub description: Description,
+    /// The ID by which its own code knows it, from format 39 on.
+    pub program: Option<String>,
     pub submitted_ms: u64,
     pub is_stopped: bool,
     /// Why it waits for `upwell resume`, if it does.
@@ -267,7 +290,7 @@ impl Standing {
     }
 
     pub fn is_parked(self) -> bool {
-        matches!(self, Standing::Parked | Standing::Yielded { .. })
+        matches!(self, Standing::Parked | Standing::Yielded { .. } | Standing::MadeWay { .. })
     }
 }
 
@@ -275,7 +298,9 @@ impl JobNews {
     pub fn size_bytes(&self) -> usize {
         match self {
             JobNews::Wrote { bytes, .. } => bytes.len(),
-            JobNews::Printed { source, text, .. } => source.len() + text.len(),
+            JobNews::Printed { source, text, .. } | JobNews::PrintedAt { source, text, .. } => {
+                source.len() + text.len()
+            }
             _ => 0,
         }
     }

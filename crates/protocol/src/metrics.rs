@@ -36,6 +36,20 @@ pub struct Series {
     pub labels: Vec<(String, String)>,
 }
 
+impl Series {
+    /// The label by which each actor has a gauge's value of its own. `util/metrics.py` gives it, and no reader sees it.
+    const SETTER: &str = "__actor";
+
+    pub fn setter(&self) -> Option<&str> {
+        self.labels.iter().find(|(key, _)| key == Self::SETTER).map(|(_, actor)| actor.as_str())
+    }
+
+    pub fn without_setter(mut self) -> Self {
+        self.labels.retain(|(key, _)| key != Self::SETTER);
+        self
+    }
+}
+
 /// What has changed since a process last said.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measures {

@@ -405,7 +405,11 @@ impl Op {
 
     /// Whether it is for people to read, and yet enters the log.
     pub fn is_kept_notice(&self) -> bool {
-        matches!(self, Op::Notify { notice: Notice::Job(_) | Notice::Measured(_), .. } | Op::Warn { .. })
+        matches!(
+            self,
+            Op::Notify { notice: Notice::Job(_) | Notice::Measured(_) | Notice::MeasuredOnce(..), .. }
+                | Op::Warn { .. }
+        )
     }
 
     /// Whether this may make a lasting difference that depends on its step's inputs.
@@ -792,6 +796,8 @@ pub enum Notice {
     Job(Box<JobNote>),
     /// It is logged, and stays in that shard. No client is sent one either.
     Measured(Box<Measures>),
+    /// The same from an actor's thread that belongs to no call, with a key that a replay repeats.
+    MeasuredOnce(u64, Box<Measures>),
 }
 
 impl Notice {
@@ -811,7 +817,7 @@ impl Notice {
                 JobNews::Printed { stream: Stream::Stderr, source, text, .. } => Some(Notice::Stderr { source, text }),
                 _ => None,
             },
-            Notice::Measured(_) => None,
+            Notice::Measured(_) | Notice::MeasuredOnce(..) => None,
             notice => Some(notice),
         }
     }
@@ -824,7 +830,7 @@ impl Notice {
             | Notice::Stderr { source, text }
             | Notice::Event { topic: source, text } => source.len() + text.len(),
             Notice::Job(note) => note.news.size_bytes(),
-            Notice::Measured(measures) => size_of_val(&measures.changes[..]),
+            Notice::Measured(measures) | Notice::MeasuredOnce(_, measures) => size_of_val(&measures.changes[..]),
         };
         size_of::<Notice>() + text_bytes
     }
@@ -836,7 +842,7 @@ impl Notice {
                 text.lines().count() as u64
             }
             Notice::Saved(warning) => warning.text.lines().count() as u64,
-            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) => 0,
+            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) | Notice::MeasuredOnce(..) => 0,
         }
     }
 

@@ -69,6 +69,16 @@ impl JobNotes {
         self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Runs(ObjectId::from_bytes(result)))).or_raise()
     }
 
+    fn identified(&self, driver: &str, program: String) -> PyResult<()> {
+        self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Identified(program))).or_raise()
+    }
+
+    #[staticmethod]
+    fn timeouts_begin_in_s(py: Python, socket: &str, driver: &str) -> PyResult<Option<f64>> {
+        let job = parse_id(driver)?;
+        Ok(py.detach(|| upwell_watch::jobs::timeouts_begin_in_us(socket, job)).map(|us| us as f64 / 1e6))
+    }
+
     fn joined(&self) -> PyResult<()> {
         TaskContext(&self.0).remark(Remark::OfJob).or_raise()
     }
@@ -91,12 +101,18 @@ impl JobNotes {
         &self,
         py: Python,
         driver: &str,
-        origin: (u64, u8, String),
+        place: Option<([u8; 24], u64, u64)>,
+        origin: (u8, String),
         text: String,
         needs_output_snapshot: bool,
     ) -> PyResult<()> {
-        let (key, descriptor, source) = origin;
-        let news = JobNews::Printed { key, stream: stream_of(descriptor), source, actor: None, text };
+        let (stream, source) = (stream_of(origin.0), origin.1);
+        let news = match place {
+            Some((step, number, key)) => {
+                JobNews::PrintedAt { step: ObjectId::from_bytes(step).task, number, key, stream, source, text }
+            }
+            None => JobNews::Printed { key: 0, stream, source, actor: None, text },
+        };
         self.print(py, driver, Notice::of_job(news), needs_output_snapshot)
     }
 
@@ -106,6 +122,7 @@ impl JobNotes {
         py: Python,
         driver: &str,
         step: Option<([u8; 24], u64)>,
+        key: Option<u64>,
         changes: Vec<(SeriesParts, String, f64, f64)>,
         needs_output_snapshot: Option<bool>,
     ) -> PyResult<()> {
@@ -121,7 +138,8 @@ impl JobNotes {
         };
         let step = step.map(|(step, updates)| (ObjectId::from_bytes(step).task, updates));
         let changes = changes.into_iter().map(change).collect::<PyResult<_>>()?;
-        let notice = Notice::Measured(Measures { at_ms: 0, step, changes }.into());
+        let measures = Box::new(Measures { at_ms: 0, step, changes });
+        let notice = if let Some(key) = key { Notice::MeasuredOnce(key, measures) } else { Notice::Measured(measures) };
         match needs_output_snapshot {
             Some(needs_output_snapshot) => self.print(py, driver, notice, needs_output_snapshot),
             None => self.0.notify(parse_id(driver)?, notice).or_raise(),

@@ -44,7 +44,7 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
 }
 
 /// Python reads a field that is an object already with no call, so those that every step asks for are.
-#[pyclass(frozen, module = "upwell._native")]
+#[pyclass(frozen, weakref, module = "upwell._native")]
 pub struct Run {
     #[pyo3(get)]
     kind: Py<PyString>,

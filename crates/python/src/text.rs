@@ -49,6 +49,6 @@ pub fn parts_of(notice: Notice) -> NoticeParts {
         Notice::Stderr { source, text } => ("stderr", source, text),
         Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("warning", String::new(), text),
         Notice::Event { topic, text } => ("event", topic, text),
-        Notice::Job(_) | Notice::Measured(_) => ("event", String::new(), String::new()),
+        Notice::Job(_) | Notice::Measured(_) | Notice::MeasuredOnce(..) => ("event", String::new(), String::new()),
     }
 }

@@ -41,6 +41,7 @@ pub fn find(line: &mut Line, text: &str) -> Result<Option<JobReport>, Error> {
     let is_named = |job: &&JobReport| {
         job.description.name.as_deref() == Some(text)
             || Some(job.driver) == driver
+            || job.program.as_deref() == Some(text)
             || [Some(job.id), Some(job.result)].contains(&id)
     };
     let began = Instant::now();
@@ -63,6 +64,11 @@ pub fn find(line: &mut Line, text: &str) -> Result<Option<JobReport>, Error> {
             (jobs, _) => Err(Error::Namesakes { name: text.into(), count: jobs.len() }),
         };
     }
+}
+
+/// As the node behind this socket has it. `None` unless the job has been parked.
+pub fn timeouts_begin_in_us(socket: &str, job: CallerId) -> Option<i64> {
+    crate::line::ask_of_local_jobs(socket, JobQuery::TimeoutsBegin(job))?
 }
 
 pub fn name(job: &JobReport) -> &str {

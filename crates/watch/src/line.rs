@@ -1,13 +1,14 @@
 //! A watcher's way to a cluster's nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use serde::de::DeserializeOwned;
-use upwell_client::Viewing;
+use upwell_client::{Viewing, Way};
 use upwell_link::{Address, Key, tls::Tls};
 use upwell_protocol::debug::Inquiry;
 use upwell_protocol::jobs::JobQuery;
@@ -21,6 +22,8 @@ const INQUIRY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTIONS_AT_ONCE: usize = 32;
 /// The view is asked of this many nodes, so that one that is cut off cannot keep it old.
 const CONTACTS: usize = 5;
+/// A node that does not answer is asked by way of this many others, since only the link to it may be broken.
+const RELAYS: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -49,6 +52,10 @@ pub struct Line {
     view: Option<Arc<View>>,
     /// Those that did not answer for the view last time, and are not waited for again while others do.
     silent: BTreeSet<SocketAddr>,
+    /// By endpoint, the relay that has last led there.
+    detours: Mutex<BTreeMap<SocketAddr, SocketAddr>>,
+    /// So that each try is by way of other nodes.
+    next_relay: AtomicUsize,
 }
 
 /// One node's answer, and when it came.
@@ -100,7 +107,8 @@ fn with_each<T: Send>(peers: &[Peer], call: impl Fn(&Peer) -> Option<T> + Sync) 
 
 impl Line {
     pub fn new(endpoints: Vec<SocketAddr>, key: &Key) -> Self {
-        Line { tls: Tls::new(key), endpoints, view: None, silent: BTreeSet::new() }
+        let (view, silent, detours, next_relay) = Default::default();
+        Line { tls: Tls::new(key), endpoints, view, silent, detours, next_relay }
     }
 
     pub fn open(address: &Address) -> Result<Self, Error> {
@@ -144,10 +152,30 @@ impl Line {
         }
     }
 
+    /// Directly, or else by way of another node.
+    fn reach<T: Send>(&self, peer: &Peer, call: impl Fn(Way) -> Option<T> + Sync) -> Option<T> {
+        let (endpoint, detours) = (peer.address, || self.detours.lock().expect("nothing panics under it"));
+        let relay = detours().get(&endpoint).copied();
+        if let Some(answer) = call(Way { relay, endpoint }) {
+            return Some(answer);
+        }
+        detours().remove(&endpoint);
+        let others = self.view.iter().flat_map(|view| view.living_nodes()).map(|it| it.peer);
+        let mut others = Vec::from_iter(others.filter(|it| it.node != peer.node));
+        let first = self.next_relay.fetch_add(RELAYS, Relaxed).checked_rem(others.len())?;
+        others.rotate_left(first);
+        others.truncate(RELAYS);
+        let by_way_of = |it: &Peer| Some((it.address, call(Way { relay: Some(it.address), endpoint })?));
+        let (relay, answer) = with_each(&others, by_way_of).pop()?;
+        detours().insert(endpoint, relay);
+        Some(answer)
+    }
+
     /// In the order of the nodes' IDs. One that does not answer is left out.
     pub fn ask(&self, peers: &[Peer], query: impl Fn(&Peer) -> Query + Sync) -> Vec<Sighting> {
         let mut answers = with_each(peers, |peer| {
-            let seen = upwell_client::observe(peer.address, &self.tls, &query(peer), ANSWER_TIMEOUT).ok()?;
+            let seen =
+                self.reach(peer, |way| upwell_client::observe(way, &self.tls, &query(peer), ANSWER_TIMEOUT).ok())?;
             Some(Sighting { seen, unix_s: unix_s() })
         });
         answers.sort_by_key(Sighting::node);
@@ -156,8 +184,9 @@ impl Line {
 
     /// Returns whether all have heard it.
     pub fn command(&self, peers: &[Peer], command: upwell_protocol::Command) -> bool {
-        let tell =
-            |peer: &Peer| upwell_client::command(peer.address, &self.tls, command, ANSWER_TIMEOUT).ok().map(drop);
+        let tell = |peer: &Peer| {
+            self.reach(peer, |way| upwell_client::command(way, &self.tls, command, ANSWER_TIMEOUT).ok().map(drop))
+        };
         with_each(peers, tell).len() == peers.len()
     }
 
@@ -171,8 +200,9 @@ impl Line {
     /// One that does not answer is left out.
     pub(crate) fn ask_of_jobs<T: DeserializeOwned + Send>(&self, peers: &[Peer], query: &JobQuery) -> Vec<(NodeId, T)> {
         with_each(peers, |peer| {
-            let finding = upwell_client::inquire(peer.address, &self.tls, Inquiry::Jobs(query.clone()), ANSWER_TIMEOUT);
-            Some((peer.node, codec::decode(&finding.ok()?.ok()?).ok()?))
+            let inquire =
+                |way| upwell_client::inquire(way, &self.tls, Inquiry::Jobs(query.clone()), ANSWER_TIMEOUT).ok();
+            Some((peer.node, codec::decode(&self.reach(peer, inquire)?.ok()?).ok()?))
         })
     }
 

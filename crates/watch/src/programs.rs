@@ -37,7 +37,8 @@ pub struct ProgramRow {
     /// "running" while it has unfinished work, else "idle" while its driver is connected, and else "ended". A submitted
     /// job goes by its script: "queued", "running", "parked" or "paused", and then "ended" with status 0, or "failed" or "stopped".
     pub state: &'static str,
-    /// Only a submitted job has these three.
+    /// Only a submitted job has these four. The first is the ID by which its own code knows it.
+    pub job_id: Option<String>,
     pub owner: Option<String>,
     pub command: Option<String>,
     pub exit_status: Option<u8>,
@@ -62,6 +63,7 @@ impl ProgramRow {
         ProgramRow {
             name: Some(jobs::name(job).into()),
             state: jobs::state(job),
+            job_id: job.program.clone(),
             owner: Some(job.description.owner.clone()),
             command: Some(job.description.command.clone()),
             exit_status: jobs::exit_status(job),

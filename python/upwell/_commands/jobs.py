@@ -6,6 +6,7 @@ import contextlib
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -25,6 +26,8 @@ _WARNINGS_PERIOD_S = 1.0
 _STOP_TIMEOUT_S = 5.0
 """For one round of stopping a whole job. The command then looks at what is left."""
 _NODE_TIMEOUT_S = 15.0
+_NAME_TRIES, _NAME_GAP_S = 10, 0.3
+"""The name of a job that has just been deleted may still be on its way back to the registry."""
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 _OWN_NAME = "<upwell>"
@@ -35,8 +38,11 @@ _IS_JOB = "<job>"
 
 def submit(project: Project) -> str:
     """Returns the job's ID, once the job is saved."""
-    session, program = attached()
     interpreters.await_lock(attached())
+    session, program = attached()
+    # So all of its IDs begin alike. The rest is random, since two clusters may give their drivers the same.
+    program = program.changed(job=session.caller_id + program.job[_DRIVER_DIGITS:])
+    process.attachment = Attachment(session, program)
     source, driver = project.source.encode(), session.caller_id
     texts = [source, *(os.fsencode(f'"{word}"') for word in project.argv[1:])]
     stored = storing.sources_for(attached(), [*texts, f"import {project.module}".encode()] if project.module else texts)
@@ -52,17 +58,23 @@ def submit(project: Project) -> str:
     session.offer_source(driver, _IS_JOB, b"")
     notes, tickets = JobNotes(session), []
     notes.submitted(driver, project.name, project.script, owner(), project.command, project.linger_ms)
+    notes.identified(driver, program.job)
     if project.claim:
         tickets.append(upwell.ObjectRef.from_hex(notes.queued(driver, upwell.put(None)._id, project.claim)))
-    try:
-        host = script.new_host(project.name, *tickets)
-    except ActorAlreadyExistsError:
-        raise Refusal(f"the name {project.name} is taken, by a job that has just been submitted") from None
+    host = _new_host(project.name, tickets)
     with upwell.batch():
         result = script.submit(host, project.path, project.source, project.argv, project.entry)
         notes.runs(driver, result._id)
         session.flush()  # A job whose last note is lost is dropped when this driver leaves.
     return result.hex()
+
+
+def _new_host(name: str | None, tickets: list[upwell.ObjectRef[Any]]) -> Any:
+    for _ in range(_NAME_TRIES):
+        with contextlib.suppress(ActorAlreadyExistsError):
+            return script.new_host(name, *tickets)
+        time.sleep(_NAME_GAP_S)
+    raise Refusal(f"the name {name} is taken. `upwell list jobs` shows by which job, and `upwell delete` frees it")
 
 
 def is_job(job: str) -> bool:

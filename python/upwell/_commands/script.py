@@ -51,7 +51,6 @@ _STOPPED = 1
 _BRIEF_LIFETIME_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
-_NAMESPACE = "upwell jobs"
 _STORED_AS = "upwell." + "_script"
 """A part of its sites, which stays whatever this module is called."""
 _UNREPLAYABLE = site_of(_STORED_AS, "unreplayable")
@@ -88,9 +87,9 @@ class _Arguments(list[str]):
 
 
 def new_host(job_name: str | None = None, *tickets: ObjectRef[Any]) -> Any:
-    """It has the job's name for as long as it lives, so that of two jobs which ask for one at once, one is refused."""
+    """It claims the job's name, which then stays taken for as long as the job is listed."""
     host: Any = remote(num_cpus=0)(QueuedScript if tickets else SubmittedScript)
-    return (host.options(name=job_name, namespace=_NAMESPACE) if job_name else host).remote(*tickets)
+    return (host.options(name=job_name, namespace=names.OF_JOBS) if job_name else host).remote(*tickets)
 
 
 def submit(
@@ -153,7 +152,7 @@ class Script:
         self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
         self._began_at, self._began_on = replayed(site_of(_STORED_AS, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
-        self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
+        self.output = self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
         self.own_changes = OwnChanges(self._attachment.program)
         self._ending = threading.Lock()
         self._counting = threading.Lock()

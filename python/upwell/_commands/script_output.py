@@ -2,21 +2,25 @@
 
 from __future__ import annotations
 
+import array
 import contextlib
 import ctypes
+import fcntl
 import os
 import pickle
 import signal
 import sys
 import tempfile
+import termios
 import threading
+import time
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell._core import high_descriptors, script_files
+from upwell._core import high_descriptors, procfs, script_files
 from upwell._core.objects import get
 from upwell._core.process import process
-from upwell._core.recording import unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._core.serialization import dumps
 from upwell._native import JobNotes, Nondeterminism, ObjectRef, Spooler
 from upwell._worker.run.output import needs_output_snapshot
@@ -45,6 +49,16 @@ _NO_DRIVER = "0" * 24
 _SCRIPTS_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGTERM
 """The threads that start here block these, or they would be given one that the script has blocked to take later."""
 _PUNCH_HOLE = 0x3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_SPOOLING_S, _TICK_S = 1.0, 0.0005
+
+
+class Stretch(NamedTuple):
+    """What a stream was given while a command ran. A replay that skips the command must come to the same offset."""
+
+    start: int
+    lost_bytes: int
+    """Of a flood, ahead of the `data`."""
+    data: bytes
 
 
 class Ending(NamedTuple):
@@ -123,7 +137,7 @@ class _Stream:
         self.relayed_bytes = self.streamed_bytes = self.noted_bytes = self.kept_from = self.events = 0
         self._is_pipe_carried = False
         """By the last snapshot, since children write to it too."""
-        self.divert(b"")
+        self.divert(0, b"")
 
     @property
     def saved_bytes(self) -> int:
@@ -131,12 +145,12 @@ class _Stream:
 
     @unrecorded()
     @high_descriptors.out_of_the_way()
-    def divert(self, rest: bytes) -> None:
+    def divert(self, start: int, rest: bytes) -> None:
         self.file = script_files.create(self._driver, self.descriptor)
         self.ids: list[str] = []
         """Of the pieces that can be read even if the script never ends."""
         with open(self.file, "r+b", closefd=False) as file:
-            self.kept_from = file.seek(self.saved_bytes)
+            self.kept_from = file.seek(start)
             file.write(rest)
             file.truncate()
         if self._is_pipe_carried:
@@ -147,12 +161,12 @@ class _Stream:
         Nondeterminism.mark_as_sink(self.descriptor)
         os.close(writing)
 
-    def divert_again(self, rest: bytes) -> None:
-        """In a restored process."""
+    def divert_again(self, start: int, rest: bytes) -> None:
+        """In a restored process. The relay may have saved another piece since `start` was found."""
         if not self._is_pipe_carried:
             os.close(self.pipe)
         os.close(self.file)
-        self.divert(rest)
+        self.divert(start, rest)
         self.noted_bytes = max(0, self.noted_bytes - _KEPT_LIMIT_BYTES)  # Its last notes may not have left.
 
     def descriptors(self, *, may_be_written: bool = False) -> list[int]:
@@ -178,6 +192,29 @@ class _Stream:
 
     def read(self, start: int, end: int) -> bytes:
         return os.pread(self.file, max(0, end - start), start)
+
+    def position(self) -> int:
+        """Once the spooler has moved what has been written to the pipe. It may be waiting for room on the disk."""
+        waiting = array.array("i", [0])
+        for _ in range(int(_SPOOLING_S / _TICK_S)):
+            fcntl.ioctl(self.pipe, termios.FIONREAD, waiting)
+            if not waiting[0]:
+                break
+            time.sleep(_TICK_S)
+        return self.size_bytes()
+
+    def since(self, start: int) -> Stretch:
+        end = self.position()
+        kept_from = min(end, max(start, self.kept_from, end - _LAST_KEPT_BYTES))
+        return Stretch(start, kept_from - start, self.read(kept_from, end))
+
+    def repeat(self, stretch: Stretch) -> None:
+        """The script's own writes meanwhile are among those bytes, and it has made them again."""
+        start, data = stretch.start, b"\n" * stretch.lost_bytes + stretch.data
+        written_bytes = max(0, self.position() - start)
+        os.pwrite(self.file, data[:written_bytes], start)
+        with open(procfs.link_to(self.pipe), "wb") as pipe:
+            pipe.write(data[written_bytes:])
 
 
 class _InOutputSnapshots:
@@ -205,7 +242,7 @@ class _InOutputSnapshots:
         if is_restored:
             for index, stream in enumerate(self._streams):
                 self._rests[index] += tails[index]
-                stream.divert_again(bytes(self._unsaved(index)))
+                stream.divert_again(self._starts[index], bytes(self._rests[index]))
             self._start()
 
     def _unsaved(self, index: int) -> bytearray:
@@ -233,6 +270,24 @@ class Output:
     def own_descriptors(self) -> list[int]:
         return [*self.spoolers_descriptors, *(stream.file for stream in self._streams)]
 
+    @exempted
+    @unrecorded()
+    def positions(self) -> list[int]:
+        return [stream.position() for stream in self._streams]
+
+    @exempted
+    @unrecorded()
+    def since(self, positions: list[int]) -> bytes:
+        """For `repeat`. It is empty if nothing has been written."""
+        stretches = [tuple(stream.since(at)) for stream, at in zip(self._streams, positions, strict=True)]
+        return pickle.dumps(stretches) if any(data for *_, data in stretches) else b""
+
+    @exempted
+    @unrecorded()
+    def repeat(self, written: bytes) -> None:
+        for stream, stretch in zip(self._streams, pickle.loads(written), strict=True):
+            stream.repeat(Stretch(*stretch))
+
     def end(self, status: int, is_orderly: bool, successor: ObjectRef[Ending] | None) -> NoReturn:
         self._stop_relaying()
         self._prepare_ending(successor)
@@ -253,7 +308,7 @@ class Output:
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         for stream, rest in zip(self._streams, self._rests, strict=True) if is_restored else ():
-            stream.divert_again(rest)
+            stream.divert_again(stream.saved_bytes, rest)
         self._rests = []
         self._start()
 

@@ -62,10 +62,10 @@ def mark_of(driver: str) -> int:
 
 
 class Mark:
-    """This worker's, for life."""
+    """This worker's, for life. It is 0 for what a job has detached."""
 
     notes: JobNotes | None = None
-    """Set in a worker that has a mark, whose output is kept."""
+    """Set in any worker of a job, whose output is kept."""
 
     def __init__(self, mark: int, session: Session) -> None:
         self._mark, Mark.notes = mark, JobNotes(session)
@@ -78,8 +78,9 @@ class Mark:
     def after_snapshot(self, *, is_restored: bool) -> None:
         if is_restored and self.notes:
             self.notes.joined()
-        with contextlib.suppress(ValueError):  # The machine has a lower limit of its own.
-            resource.setrlimit(_RLIMIT_LOCKS, (self._mark, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+        if self._mark:
+            with contextlib.suppress(ValueError):  # The machine has a lower limit of its own.
+                resource.setrlimit(_RLIMIT_LOCKS, (self._mark, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 
 
 @unrecorded()

@@ -13,6 +13,8 @@ from upwell._native import Failure, ObjectRef
 
 ACTOR = "actor"
 GROUP = "group"
+OF_JOBS = "upwell jobs"
+"""The namespace in which each listed job has its name."""
 _LIBRARIES_PREFIX = "upwell-library-"
 
 before_librarys_actor: Callable[[], None] | None = None
@@ -70,5 +72,5 @@ def end_all(keys: list[str]) -> None:
 
 def list_named_actors(all_namespaces: bool = False) -> list[Any]:
     """The names of the living actors in this namespace or, for all namespaces, dicts of `name` and `namespace`."""
-    found = listed(ACTOR, all_namespaces)
+    found = [it for it in listed(ACTOR, all_namespaces) if it[0] != OF_JOBS]
     return [{"name": name, "namespace": namespace} if all_namespaces else name for namespace, name in found]

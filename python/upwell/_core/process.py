@@ -140,6 +140,8 @@ class Program(NamedTuple):
     """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
     may_pause: bool = False
     """Its job was submitted to pause at errors."""
+    is_detached_from_job: bool = False
+    """It has no mark, but what it prints is still that job's."""
 
     @property
     def is_of_first_release(self) -> bool:
@@ -154,7 +156,8 @@ class Program(NamedTuple):
     def __reduce__(self) -> tuple[Any, ...]:
         """A program of the first release may still have workers of that release, which were restored from images."""
         is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
-        return Program, self[: None if self.may_pause else self._fields.index("may_pause" if is_new else "sources")]
+        first_left = "is_detached_from_job" if self.may_pause else "may_pause" if is_new else "sources"
+        return Program, self[: None if self.is_detached_from_job else self._fields.index(first_left)]
 
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""
@@ -216,6 +219,8 @@ class Process:
         """Each ends something that the script has made, and that its next `init()` must not find in the way."""
         self.task: tuple[str, str, int | None] | None = None
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
+        self.task_run: Run | None = None
+        """That task, until it ends."""
         self.has_asked_about_run = False
         """Code has asked for a task's ID, resources or worker, which a re-run would not share. A cache may hold the
         answer, so this lasts."""

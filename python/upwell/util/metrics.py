@@ -9,15 +9,12 @@ import numbers
 import os
 import re
 import threading
-import time
 import warnings
 from collections.abc import Sequence
 
-from upwell._core import measures
 from upwell._core.measures import Tally, Update
 from upwell._core.process import Engine, process, thread
 from upwell._core.ray_libraries import calling_module
-from upwell._core.recording import unrecorded
 from upwell._driver import ending
 from upwell._native import Session
 from upwell.exceptions import SessionLost
@@ -26,10 +23,8 @@ __all__ = ["Counter", "Gauge", "Histogram", "Metric"]
 
 _NAME = re.compile(r"[a-zA-Z_:][a-zA-Z0-9_:]*")
 _TAG_KEY = re.compile(r"(?!__|upwell_(job|shard)$)[a-zA-Z_][a-zA-Z0-9_]*")
-_BURST = 64
-"""A worker sends so many updates as they come..."""
-_GAP_S = 0.05
-"""...and from then on what it has gathered in this long, and at the end of each task or call."""
+_SETTER = "__actor"
+"""The label by which each actor has a gauge's value of its own. No reader sees it."""
 _DRIVERS_GAP_S = 0.5
 
 
@@ -95,9 +90,13 @@ class Counter(Metric):
 
 
 class Gauge(Metric):
-    """The value that was last set. Prometheus sees it as `ray_NAME`."""
+    """The sum of each actor's last value, and of the last from any other code. Prometheus sees it as `ray_NAME`."""
 
     _kind = "gauge"
+
+    def _labels(self, tags: dict[str, str] | None) -> tuple[tuple[str, str], ...]:
+        actor = None if process.is_script else process.actor
+        return super()._labels(tags) + (((_SETTER, actor.id.hex()),) if actor and actor.id else ())
 
     def set(self, value: float | None, tags: dict[str, str] | None = None) -> None:
         """None changes nothing."""
@@ -149,37 +148,15 @@ def _number(value: object) -> float:
     return float(value)
 
 
-_paid_until_s = 0.0
-
-
 def _record(updates: list[Update]) -> None:
     """A process that is not connected has nobody to tell."""
-    global _paid_until_s
     if not (attachment := thread.attachment or process.attachment) or process.engine is not Engine:
         return
     if not process.is_worker:
         return _of_driver.add(attachment.session, updates)
-    from upwell._worker.run import output  # No driver has a use for a worker's modules.
+    from upwell._worker.run import tallying  # No driver has a use for a worker's modules.
 
-    if output.is_repeated() or ((run := thread.run) and run.is_rerun):
-        return
-    if run is None:  # With an output snapshot, it counts only if the process that has made it does.
-        driver = process.actor.driver if process.actor else process.task and process.task[1]
-        alone = Tally(attachment.session, driver or "0" * 24, None, process.has_output_snapshots)
-        alone.add(updates)
-        return alone.send()
-    if (tally := measures.of_steps.get(step := run.id)) is None:
-        own = process.actor.driver if process.actor else run.driver
-        tally = Tally(attachment.session, own, step if output.counts_alike(run) else None, output.needs_output_snapshot)
-        measures.of_steps[step] = tally
-    tally.add(updates)
-    with unrecorded():
-        now_s = time.monotonic()
-    # A process that has been restored on another machine may be far ahead.
-    paid_until_s = min(max(_paid_until_s, now_s), now_s + _BURST * _GAP_S) + _GAP_S
-    if is_affordable := paid_until_s <= now_s + _BURST * _GAP_S:
-        tally.send()
-    _paid_until_s = paid_until_s if is_affordable else paid_until_s - _GAP_S
+    tallying.add(updates)
 
 
 class _OfDriver:

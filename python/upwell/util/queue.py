@@ -6,6 +6,7 @@ import asyncio
 import collections
 import contextlib
 import math
+import os
 import queue
 import sys
 import time
@@ -13,14 +14,18 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from upwell._core.cancel import cancel
+from upwell._core.marks import Mark
 from upwell._core.objects import get, wait
-from upwell._core.recording import replayed, site_of
+from upwell._core.process import process
+from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._core.submission import batch
 from upwell._decorator import remote
+from upwell._native import JobNotes, Recorder
 from upwell.actor import kill
 from upwell.exceptions import RayError, SessionLost
 
 _CLOCK = site_of("queue")
+_PARKING = site_of("queue", "parking")
 _MAX_CALLS = 1 << 30
 """With any real limit, calls that wait could keep out the one that they wait for."""
 
@@ -250,7 +255,20 @@ async def _comes(event: asyncio.Event, timeout: float | None, deadline: float | 
         return math.inf
     now = replayed(_CLOCK, time.time)
     deadline = deadline or now + timeout
-    with contextlib.suppress(asyncio.TimeoutError):
-        if now <= deadline and (event.is_set() or await asyncio.wait_for(event.wait(), deadline - now)):
-            return deadline
-    return None
+    while True:
+        with contextlib.suppress(asyncio.TimeoutError):
+            if now <= deadline and (event.is_set() or await asyncio.wait_for(event.wait(), deadline - now)):
+                return deadline
+        if not Mark.notes or (left_s := replayed(_PARKING, lambda: _left_after_parking_s(timeout))) <= 0:
+            return None
+        deadline = (now := replayed(_CLOCK, time.time)) + left_s
+
+
+@exempted
+def _left_after_parking_s(timeout: float) -> float:
+    """A timeout counts from when its job is back, as that of a `get` does. A log of format 38 has no such question."""
+    if Recorder.is_replaying() or not process.actor:
+        return 0
+    with unrecorded():
+        begins_in_s = JobNotes.timeouts_begin_in_s(os.environ["UPWELL_SOCKET"], process.actor.driver)
+    return 0 if begins_in_s is None else begins_in_s + timeout

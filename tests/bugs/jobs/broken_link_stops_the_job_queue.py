@@ -1,4 +1,4 @@
-# Bug O7083: open.
+# Bug O7083: fixed.
 """HANG. One ordinary fault: one link between two living nodes of four is broken. The cluster bypasses it, all nodes
 stay ready, and a job with no claim runs. But a job with `--cpus 1` stays queued on an idle cluster of 8 CPUs for as
 long as the link is broken, and `explain` says "for a moment longer". It starts within seconds once the link is

@@ -1,4 +1,4 @@
-# Bug O7086: open.
+# Bug O7086: fixed.
 """A job looks itself up by `get_job_info(ray.get_runtime_context().get_job_id())`, to name its results after its
 submission. No fault. On Ray `JobDetails.job_id` is that ID. Seen: "Job ... does not exist". A search of
 `list_jobs()` for it finds nothing. The control asks by the job's name.

@@ -1,4 +1,4 @@
-# Bug O7063: open.
+# Bug O7063: fixed.
 """A submitted script runs a command that prints, and its node dies. Lines that the script prints afterwards are in
 no log. Takes: one ordinary fault (a node's death, a worker's kill, or being parked). Seen: the script runs `uname
 -a` and `ls` once, as a job may run `nvidia-smi`, and then prints 12 lines. After the recovery `upwell logs` lacks

@@ -1,4 +1,4 @@
-# Bug O7065: open.
+# Bug O7065: fixed.
 """A long call of a job's async or threaded actor prints the same line again, after 4,096 other calls have printed.
 It is dropped. Takes: no fault. Seen: a call prints "checkpoint saved" three times, with 4,200 brief calls that print
 between them. `upwell logs` has it once. Right: three times, as with 4,000 calls between (the control).

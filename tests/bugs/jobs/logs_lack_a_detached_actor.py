@@ -1,4 +1,4 @@
-# Bug O7064: open.
+# Bug O7064: fixed.
 """What a job's detached actor prints is in no kept output, nor is what its tasks print. Takes: no fault. Seen: the
 script calls a learner with `lifetime="detached"`, which prints a line and has a task print another. `upwell logs`
 has neither, though the script was still running. `--actor Learner` says that no such actor "has printed anything".

@@ -1,4 +1,4 @@
-# Bug O7075: open.
+# Bug O7075: fixed.
 """TWICE, in silence. One ordinary fault: a worker is killed. A job's task prints 40,000 lines, and is replayed.
 `upwell logs` then has 80,000. Right: each line once. The limit is in journal/jobs.md only. It counts the prints of
 the whole job, so other actors' lines use it up too. The control prints 20,000 lines.

@@ -1,4 +1,4 @@
-# Bug O7095: open.
+# Bug O7095: fixed.
 """A program has a histogram `episode` and a gauge `episode_count`. No fault. Seen: two samples of one series, and
 `promtool check metrics` ends with "second TYPE line". Counters named `steps` and `steps_total` also give one series
 twice. A gauge `x_total` beside a counter `x` is silently left out. Right: each series is there once. The control's

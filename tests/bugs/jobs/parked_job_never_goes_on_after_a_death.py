@@ -1,4 +1,4 @@
-# Bug O7081: open.
+# Bug O7081: fixed.
 """HANG, with an idle cluster. One ordinary fault. A training job claims the whole cluster of 8 CPUs, and has six
 actors. It is parked for an urgent job, and meanwhile one of the four machines dies. The urgent job ends. The
 training stays parked until that machine is replaced, though all of its actors fit on the 6 CPUs that are left and

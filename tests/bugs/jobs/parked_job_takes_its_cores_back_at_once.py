@@ -1,4 +1,4 @@
-# Bug O7080: open.
+# Bug O7080: fixed.
 """HANG of the urgent job, for as long as the other runs. No fault. On 6 CPUs a job claims 2 and comes to hold 6,
 which "counts as more". A job with `--cpus 4 --priority 10` has it parked. But the parked job goes on in the very
 moment that the urgent one starts, and takes all six cores back. The urgent job is listed as running, and its four

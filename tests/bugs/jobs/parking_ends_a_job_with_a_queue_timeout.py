@@ -1,4 +1,4 @@
-# Bug O7084: open.
+# Bug O7084: fixed.
 """ERROR that ends a job, with no fault. A simulator puts an episode into a `ray.util.queue.Queue` every 20 s, and
 the script takes each with `get(timeout=35)`. An urgent job of 25 s parks it. Seen: `Queue.get` raises `Empty`, and
 the job fails. With five episodes a second and a timeout of 20 s, it did so in 3 runs of 4. Right: it ends with all

@@ -1,4 +1,4 @@
-# Bug O7069: open.
+# Bug O7069: fixed.
 """WRONG answer, in silence. One ordinary fault: a submitted script's worker is killed. A script that has output
 snapshots, here for a native draw, prints 6 MB over some seconds and is killed. The job ends with status 0, but its
 result has 4 MiB of that output twice, at every later `upwell wait`. Right: each line once. Nothing admits this.

@@ -1,4 +1,4 @@
-# Bug O7076: open.
+# Bug O7076: fixed.
 """A job's task prints and counts from a thread pool, and its node dies. The lines and the counts so far come twice.
 Takes: one ordinary fault. Seen: 40 episodes in two threads, and a kill after about 20. The counter ends near 60, and
 `upwell logs` has as many lines. Right: 40 of each, as when the task does the same in its own thread.

@@ -1,4 +1,4 @@
-# Bug O7094: open.
+# Bug O7094: fixed.
 """A broken PROMISE. No fault. Two jobs are submitted with one `--name` at about the same time. One has a large
 `--working-dir`, and the other is brief. Both are accepted and listed under that name, so `logs`, `wait`, `stop` and
 `delete` reach only the later. One should be refused. With `--control` the second is submitted after the first, and

@@ -1,4 +1,4 @@
-# Bug O7094: open.
+# Bug O7094: fixed.
 """A job has ended, and the node that lists it dies. A job that is submitted just then gets its name, and both keep
 it. Takes: one ordinary fault. It was known from reading only (b11). Seen: of 12 tries of `submit --name sweep`, 30
 ms apart, one succeeds, and two jobs are listed so for good. `wait sweep` and `logs sweep` then give the later one

@@ -1,4 +1,4 @@
-# Bug O7082: open.
+# Bug O7082: fixed.
 """HANG of two jobs, with an idle cluster. No fault. A training job has a named learner. An urgent evaluation job,
 which reads the weights from that learner, has the training parked. Its call then waits for the parked actor, which
 waits for the urgent job to end. Neither goes on until one is stopped. The call should be served, or raise. With

@@ -17,6 +17,25 @@ pub struct Report {
     pub socket: String,
 }
 
+/// To a node, by way of another if there is a `relay`.
+#[derive(Clone, Copy)]
+pub struct Way {
+    pub relay: Option<SocketAddr>,
+    pub endpoint: SocketAddr,
+}
+
+impl From<SocketAddr> for Way {
+    fn from(endpoint: SocketAddr) -> Self {
+        Way { relay: None, endpoint }
+    }
+}
+
+impl Way {
+    fn dial(self, tls: &Tls, timeout: Duration) -> Result<impl Read + Write, Error> {
+        tls.dial_through(self.relay, self.endpoint, timeout)
+    }
+}
+
 /// Whether a report should have the node's view, which is some 300 KB in a cluster of 2,000.
 #[derive(Clone, Copy)]
 pub enum Viewing {
@@ -52,8 +71,8 @@ pub(super) fn status_through(
 }
 
 /// Gives one node a command. The report is from before the command has had any effect.
-pub fn command(endpoint: SocketAddr, tls: &Tls, command: Command, timeout: Duration) -> Result<Report, Error> {
-    ask(tls.dial(endpoint, timeout)?, Hello::Command(command))
+pub fn command(way: impl Into<Way>, tls: &Tls, command: Command, timeout: Duration) -> Result<Report, Error> {
+    ask(way.into().dial(tls, timeout)?, Hello::Command(command))
 }
 
 /// Asks the node behind a Unix socket, but not for its view.
@@ -77,8 +96,8 @@ pub fn survey(
 }
 
 /// Asks one node what it is doing.
-pub fn observe(endpoint: SocketAddr, tls: &Tls, query: &Query, timeout: Duration) -> Result<Observation, Error> {
-    watch(tls.dial(endpoint, timeout)?, query)
+pub fn observe(way: impl Into<Way>, tls: &Tls, query: &Query, timeout: Duration) -> Result<Observation, Error> {
+    watch(way.into().dial(tls, timeout)?, query)
 }
 
 pub fn observe_local(socket: &str, query: &Query, timeout: Duration) -> Result<Observation, Error> {
@@ -86,8 +105,8 @@ pub fn observe_local(socket: &str, query: &Query, timeout: Duration) -> Result<O
 }
 
 /// Asks one node something for a debugger.
-pub fn inquire(endpoint: SocketAddr, tls: &Tls, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {
-    find_out(tls.dial(endpoint, timeout)?, inquiry)
+pub fn inquire(way: impl Into<Way>, tls: &Tls, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {
+    find_out(way.into().dial(tls, timeout)?, inquiry)
 }
 
 pub fn inquire_local(socket: &str, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {

@@ -6,7 +6,7 @@ use upwell_store::tables::{WorkItem, jobs};
 
 use super::Shard;
 use super::log::Mark;
-use super::placement::parking::{is_of_parked_job, is_parked_task, outlasts_parking};
+use super::placement::parking::{is_of_parked_job, is_parked_task, jobs_timeouts_begin_at, outlasts_parking};
 
 const MAX_REQUESTS: usize = 64;
 
@@ -42,6 +42,12 @@ pub(crate) fn answer<'a>(now: Time, shards: impl Iterator<Item = &'a Shard>, que
             shards.iter().for_each(|shard| add_holdings(now, shard, &mut holdings));
             codec::encode(&holdings)
         }
+        JobQuery::TimeoutsBegin(job) => {
+            let begins =
+                shards.iter().filter_map(|it| jobs_timeouts_begin_at(now, it.shard_log.tables(), &it.executor, job));
+            let micros = |span: upwell_protocol::Duration| span.as_micros() as i64;
+            codec::encode(&begins.max().map(|at| if at >= now { micros(at - now) } else { -micros(now - at) }))
+        }
         JobQuery::Metrics => {
             let readings = |shard: &&'a Shard| shard.shard_log.tables().metrics().readings(shard.shard_log.shard);
             codec::encode(&Vec::from_iter(shards.iter().flat_map(readings)))
@@ -54,7 +60,17 @@ fn add_holdings(now: Time, shard: &Shard, holdings: &mut Holdings) {
     let holder = |work_item: &WorkItem| (!work_item.is_detached).then_some(work_item.spec().driver);
     holdings.reserved.extend(tables.groups().reserved());
     holdings.owners.extend(tables.groups().planned().filter_map(|it| Some((it, holder(tables.work_item(it.task)?)))));
-    for work_item in executor.running_work_items().filter_map(|id| tables.work_item(id)) {
+    let is_guest =
+        |it: &WorkItem| it.actor.is_some() && is_of_parked_job(tables, it) && tables.awaited_call(it).is_some();
+    if !tables.absences().is_empty() {
+        for actor in tables.open_work_items().filter(|it| !it.is_dead() && is_guest(it)) {
+            let awaited = &mut holdings.by_driver.entry(holder(actor)).or_default().awaited;
+            *awaited = awaited.or(tables.awaited_call(actor));
+        }
+    }
+    // One that is back only to answer another program will leave again.
+    let stays = |it: &&WorkItem| outlasts_parking(it) || !is_guest(it);
+    for work_item in executor.running_work_items().filter_map(|id| tables.work_item(id)).filter(stays) {
         let (holding, spec) = (holdings.by_driver.entry(holder(work_item)).or_default(), work_item.spec());
         let (mut held, task) = (
             work_item.demand().resources.clone(),

@@ -190,7 +190,9 @@ impl Sessions {
                     session.is_returning = false;
                     match &mut request.op {
                         Op::Notify { notice: Notice::Job(note), .. } => note.at_ms = unix_ms(),
-                        Op::Notify { notice: Notice::Measured(measures), .. } => measures.at_ms = unix_ms(),
+                        Op::Notify {
+                            notice: Notice::Measured(measures) | Notice::MeasuredOnce(_, measures), ..
+                        } => measures.at_ms = unix_ms(),
                         Op::Remark(remark) if matches!(**remark, Remark::OfJob) => self.consoles.note_job(session.pid),
                         Op::Finish(finish) => self.core_claims.handle_end(id, Some(finish)),
                         Op::Dying => session.has_last_words = true,

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{CallerId, GroupId, ShardId};
+use upwell_protocol::{CallerId, GroupId, ShardId, TaskId};
 
 use super::delivery::Delivery;
 use super::record::ShardMessage;
@@ -49,14 +49,23 @@ impl Tables {
     }
 
     /// Whether the work item is an actor of an absent driver's program, which could be brought back as it is, and is
-    /// idle or parked.
+    /// idle or parked. A parked one still answers other programs, which may be what it has been parked for.
     pub fn may_suspend(&self, work_item: &WorkItem) -> bool {
         let is_restorable = || work_item.group().is_none() && !work_item.spec().keeps_no_history();
         self.absences.0.contains_key(&work_item.spec().driver)
             && work_item.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
             && !work_item.is_detached
-            && (self.is_parked(work_item.spec().driver)
-                || !work_item.indices().rev().any(|index| work_item.is_open(index)))
+            && match self.is_parked(work_item.spec().driver) {
+                true => self.awaited_call(work_item).is_none(),
+                false => !work_item.indices().rev().any(|index| work_item.is_open(index)),
+            }
+    }
+
+    /// The first that this actor has yet to answer for another program, which is not parked.
+    pub fn awaited_call(&self, actor: &WorkItem) -> Option<TaskId> {
+        let open = actor.indices().filter(|index| actor.is_open(*index)).filter_map(|index| actor.step(index));
+        let is_anothers = |driver| driver != actor.spec().driver && !self.is_parked(driver);
+        open.map(|step| &step.spec).find(|spec| is_anothers(spec.driver)).map(|spec| spec.id)
     }
 }
 

@@ -12,7 +12,7 @@ use upwell_protocol::{Body, CallerId, Failure, Lsn, ObjectId, TaskId, Value};
 use super::delivery::Delivery;
 use super::job_output::JobOutput;
 use super::objects::Marks;
-use super::{Effect, Tables, orphan_sets};
+use super::{Effect, Tables, job_identities, orphan_sets};
 
 /// Of the output of one job, and of all in a shard, compressed. It is in every snapshot of the shard.
 const MAX_JOB_BYTES: usize = 16 << 20;
@@ -165,6 +165,7 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
         result,
         is_readable: tables.objects.contains(id),
         description: job.description.clone(),
+        program: tables.job_identities.program_of(driver),
         submitted_ms: job.submitted_ms,
         is_stopped: job.is_stopped,
         pause: tables.sources.pause_of(driver).filter(|_| ending.is_none()).map(str::to_owned),
@@ -188,7 +189,8 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
     let Some(job) = jobs.by_driver.get_mut(&driver) else { return };
     job.heard_ms = job.heard_ms.max(at_ms);
     match news {
-        JobNews::Submitted(_) => {}
+        JobNews::Submitted(_) | JobNews::PrintedAt { .. } => {}
+        JobNews::Identified(program) => d.tables.job_identities.add(driver, program),
         JobNews::Runs(result) => await_result(d, driver, result),
         JobNews::Wrote { run, stream, offset, bytes } => {
             jobs.write(driver, |job| job.output.add_of_script(lsn, (run, stream), offset, (at_ms, bytes)))
@@ -221,6 +223,9 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
         }
         JobNews::Stands(standing) => stand(d, driver, standing, at_ms),
     }
+    if d.tables.jobs.get(driver).is_none() {
+        job_identities::forget(d, driver);
+    }
 }
 
 fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
@@ -236,13 +241,15 @@ fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
             Some("the job's actors are still busy, and are being parked while other work wants their room\n")
         }
         (Standing::Queued, Standing::Running) => None,
-        (Standing::Running, Standing::Parked) => Some("the job is being parked, to make room for a more urgent one\n"),
+        (Standing::Running, Standing::Parked | Standing::MadeWay { .. }) => {
+            Some("the job is being parked, to make room for a more urgent one\n")
+        }
         (Standing::Running, Standing::Yielded { .. }) => {
             Some("the job is being parked, since it and another each hold what the other waits for\n")
         }
         (former, Standing::Running) if former.is_parked() => Some("the job goes on\n"),
         (former, Standing::Unparkable) if former.is_parked() => {
-            Some("the job goes on, since it could not give up all that it holds\n")
+            Some("the job goes on, since it could not give up all that it holds, or another program waits for it\n")
         }
         _ => return,
     };
@@ -271,6 +278,7 @@ pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
     if d.tables.jobs.get(driver).is_some_and(|job| job.results.is_none()) {
         end_wait(d, driver, false);
         d.tables.jobs.remove(driver);
+        job_identities::forget(d, driver);
     }
 }
 
@@ -304,6 +312,7 @@ pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
     objects.release_all([result]);
     drop_oldest(d.tables);
     end_wait(d, driver, false);
+    job_identities::forget_unlisted(d);
     d.tables.sources.note_end(driver);
     d.effects.push(Effect::JobEnded(driver));
 }

@@ -183,6 +183,8 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
         | ShardMessage::Warn(..)
         | ShardMessage::Job(..)
         | ShardMessage::Counted(..)
+        | ShardMessage::Prints(..)
+        | ShardMessage::Gauges(_)
         | ShardMessage::Value(_) => {}
     }
 }

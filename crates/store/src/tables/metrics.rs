@@ -9,28 +9,28 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::metrics::{Change, Measures, MetricKind, Number, Reading, Series};
 use upwell_protocol::{CallerId, ShardId, TaskId};
 
-use super::Tables;
 use super::delivery::Delivery;
+use super::per_step::PerStep;
 use super::record::ShardMessage;
+use super::{Tables, WorkItem};
 
 /// A program may make up labels without end. Beyond this, the tenth that have been idle longest are forgotten.
 const MAX_SERIES: usize = 10_000;
-const FEW_WORK_ITEMS: usize = 1024;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Metrics {
     series: BTreeMap<(CallerId, Series), Kept>,
-    /// By work item, and then by step.
-    open: BTreeMap<TaskId, OpenSteps>,
+    pub(super) open: PerStep<Counted>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Kept {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Kept {
     help: String,
     value: Number,
     at_ms: u64,
 }
 
+pub(super) type Gauges = Vec<((CallerId, Series), Kept)>;
 pub(super) type OpenSteps = BTreeMap<TaskId, Counted>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,17 +51,8 @@ impl Metrics {
         })
     }
 
-    pub(super) fn note_finish(&mut self, work_item: TaskId, step: TaskId) {
-        if let Some(steps) = self.open.get_mut(&work_item)
-            && steps.remove(&step).is_some()
-            && steps.is_empty()
-        {
-            self.open.remove(&work_item);
-        }
-    }
-
-    pub(super) fn take_over(&mut self, work_item: TaskId, steps: OpenSteps) {
-        self.open.insert(work_item, steps);
+    pub(super) fn take_over(&mut self, gauges: Gauges) {
+        self.series.extend(gauges);
     }
 
     fn forget_idlest(&mut self) {
@@ -77,13 +68,7 @@ pub(super) fn add(tables: &mut Tables, driver: CallerId, work_item: Option<TaskI
     let (Measures { at_ms, step, changes }, mut of_no_step) = (measures, Counted::default());
     let counted = match work_item.zip(step) {
         Some((work_item, (step, updates))) => {
-            if metrics.open.len().next_power_of_two().max(FEW_WORK_ITEMS) == metrics.open.len()
-                && !metrics.open.contains_key(&work_item)
-            {
-                // Those that have failed never finish.
-                metrics.open.retain(|id, _| work_items.get(id).is_some_and(|it| !it.is_dead()));
-            }
-            let counted = metrics.open.entry(work_item).or_default().entry(step).or_default();
+            let counted = metrics.open.entry(work_items, work_item, step);
             if updates <= counted.updates {
                 return;
             }
@@ -104,9 +89,18 @@ pub(super) fn add(tables: &mut Tables, driver: CallerId, work_item: Option<TaskI
     }
 }
 
-/// The work item is about to move.
-pub(super) fn send_ahead(d: &mut Delivery, work_item: TaskId, to: ShardId) {
-    if let Some(steps) = d.tables.metrics.open.remove(&work_item) {
-        d.send(to, ShardMessage::Counted(work_item, steps));
+/// The work item is about to move. An actor takes its gauges along, or they would count in the sums of two shards.
+pub(super) fn send_ahead(d: &mut Delivery, work_item: &WorkItem, to: ShardId) {
+    let (id, metrics) = (work_item.spec().id, &mut d.tables.metrics);
+    let mut gauges = Gauges::new();
+    if work_item.actor.is_some() && !metrics.series.is_empty() {
+        let own = id.actor().object().to_string();
+        gauges.extend(metrics.series.extract_if(.., |(_, series), _| series.setter() == Some(&own)));
+    }
+    if let Some(steps) = metrics.open.take(id) {
+        d.send(to, ShardMessage::Counted(id, steps));
+    }
+    if !gauges.is_empty() {
+        d.send(to, ShardMessage::Gauges(gauges));
     }
 }

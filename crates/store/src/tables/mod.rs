@@ -24,6 +24,7 @@ mod extension;
 mod groups;
 mod inexact;
 mod invariants;
+mod job_identities;
 mod job_output;
 pub mod jobs;
 mod leases;
@@ -34,7 +35,9 @@ mod names;
 mod objects;
 pub mod orphan_sets;
 mod output_snapshots;
+mod per_step;
 mod places;
+mod prints;
 mod progress;
 mod record;
 mod ref_batch;
@@ -133,6 +136,10 @@ pub struct Tables {
     /// Those that may still have actors.
     #[serde(with = "upwell_protocol::codec::appended")]
     deleted_jobs: BTreeSet<CallerId>,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    prints: per_step::PerStep<prints::Printed>,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    job_identities: job_identities::JobIdentities,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -224,6 +231,8 @@ impl Tables {
             jobs: jobs::Jobs::default(),
             metrics: metrics::Metrics::default(),
             deleted_jobs: BTreeSet::new(),
+            prints: per_step::PerStep::default(),
+            job_identities: job_identities::JobIdentities::default(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }

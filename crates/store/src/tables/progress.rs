@@ -45,7 +45,8 @@ pub(super) fn finish_step(
         blobs.push(blob.id.object());
     }
     let (task, shard) = (step.spec.id, tables.shard);
-    tables.metrics.note_finish(id.work_item, task);
+    tables.metrics.open.note_finish(id.work_item, task);
+    tables.prints.note_finish(id.work_item, task);
     // Code that runs ahead may have read what no lineage would bring back.
     let is_ahead = program.is_some() || step.spec.runs_ahead;
     let is_derivable = step.spec.deterministic && is_protected && !is_overruled && !is_ahead;
@@ -124,6 +125,8 @@ pub(super) fn fail_work_item(d: &mut Delivery, id: TaskId, failure: Failure) {
 fn remove_work_item(d: &mut Delivery, id: TaskId) -> WorkItem {
     let tables = &mut *d.tables;
     let work_item = tables.work_items.remove(&id).expect("a record names only jobs that are here");
+    tables.prints.take(id);
+    tables.metrics.open.take(id);
     tables.objects.release_gradually(work_item.holds(), tables.release_ration());
     streams::stop_pacing_for_task(d, &work_item);
     work_item
@@ -137,7 +140,8 @@ pub(super) fn move_work_item(d: &mut Delivery, id: TaskId, to: ShardId, reason: 
         assert!(work_item.actor.is_none(), "only a task moves before it is ready");
         work_item.spec().needs.iter().for_each(|need| _ = d.tables.objects.stop_waiting(*need, Waiter::Submission(id)));
     }
-    super::metrics::send_ahead(d, id, to);
+    super::metrics::send_ahead(d, &work_item, to);
+    super::prints::send_ahead(d, id, to);
     ref_batch::send_ahead(d, &mut work_item, to);
     let mut holds: Vec<_> = work_item.holds().collect();
     work_item.barriers.retain(|_, barrier| d.tables.objects.is_pending(*barrier));

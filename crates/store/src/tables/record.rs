@@ -287,6 +287,22 @@ pub enum Record {
     },
     /// Follows a [`Record::Savepoint`] that holds its actor's threads too.
     CutBackground(TaskId, Extent),
+    /// A job's note of the `number`th print of a step that is open, and has not printed that before. With no `step`, it
+    /// is by a thread that belongs to no call.
+    Printed {
+        work_item: TaskId,
+        step: Option<TaskId>,
+        number: u64,
+        driver: CallerId,
+        note: Box<JobNote>,
+    },
+    /// By a thread of this actor that belongs to no call.
+    MeasuredOnce {
+        actor: TaskId,
+        key: u64,
+        driver: CallerId,
+        measures: Box<upwell_protocol::metrics::Measures>,
+    },
 }
 
 /// Who asked, and so who holds what was made.
@@ -451,6 +467,10 @@ pub(super) enum ShardMessage {
     Counted(TaskId, super::metrics::OpenSteps),
     /// An absence, of a job that is to make room for another.
     Parked(CallerId, Absence),
+    /// What has been kept of the prints of the open steps of a work item that follows.
+    Prints(TaskId, super::prints::OpenSteps),
+    /// The values that an actor which follows has given to gauges.
+    Gauges(super::metrics::Gauges),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, Name, ShardId, TaskId};
+use upwell_protocol::{ActorId, Name, ShardId, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::record::ShardMessage;
-use super::{Tables, names};
+use super::{Tables, job_identities, names};
 
 pub(super) type Roll = BTreeMap<ActorId, Name>;
 
@@ -55,14 +55,18 @@ pub(super) fn note_win(tables: &mut Tables, actor: ActorId) {
 }
 
 pub(super) fn give_back(d: &mut Delivery, actor: ActorId, key: String, killer: Option<TaskId>) {
-    d.tables.succession.won.remove(&actor);
-    d.send(d.tables.registry, ShardMessage::Unname { actor, key, killer });
+    let won = d.tables.succession.won.remove(&actor);
+    if !job_identities::keeps_name(d.tables, actor, won) {
+        d.send(d.tables.registry, ShardMessage::Unname { actor, key, killer });
+    } else if let Some(killer) = killer {
+        d.answer(killer, Value::done());
+    }
 }
 
 /// Frees the name of an actor that is lost, if this shard owns it.
 pub(super) fn mourn_actor(d: &mut Delivery, actor: ActorId) {
-    if let Some(Name { key, .. }) = d.tables.succession.won.remove(&actor) {
-        give_back(d, actor, key, None);
+    if let Some(Name { key, .. }) = d.tables.succession.won.get(&actor) {
+        give_back(d, actor, key.clone(), None);
     }
 }
 
@@ -76,7 +80,8 @@ pub(super) fn appoint(d: &mut Delivery, successor: ShardId, owners: Vec<ShardId>
     (*registry, names.route, succession.has_happened) = (successor, Vec::new(), true);
     let is_unheard = |owner: &ShardId| !succession.rolls.contains_key(owner) && !shard_outbox.is_closed(*owner);
     succession.unheard = owners.into_iter().filter(is_unheard).collect();
-    d.send(successor, ShardMessage::Roll(d.tables.succession.won.clone()));
+    let roll = d.tables.succession.won.clone().into_iter().chain(d.tables.job_identities.kept_names()).collect();
+    d.send(successor, ShardMessage::Roll(roll));
 }
 
 pub(super) fn take_roll(d: &mut Delivery, from: ShardId, roll: Roll) {

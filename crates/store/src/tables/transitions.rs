@@ -129,6 +129,15 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             d.send(driver.shard, ShardMessage::Job(driver, note));
             d.tables.objects.release_all(named);
         }
+        Record::Printed { work_item, step, number, driver, note } => {
+            super::prints::keep(d, (work_item, step), number, driver, note)
+        }
+        Record::MeasuredOnce { actor, key, driver, measures } => {
+            if !tables.has_printed(actor, None, 0, key) {
+                super::prints::note(tables, (actor, None), 0, key);
+                super::metrics::add(tables, driver, None, *measures)
+            }
+        }
         Record::Measured { driver, work_item, measures } => super::metrics::add(tables, driver, work_item, *measures),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 

@@ -18,14 +18,15 @@ impl Scene {
             let is_ahead = |it: &&Request| self.lingerers[..=rank].iter().all(|other| other.driver != it.driver);
             let could_fit = |it: &&Request| self.fits(it, &Default::default());
             let asked = requests.iter().filter(is_ahead).filter(could_fit).flat_map(|it| &it.bundles);
-            let claimed = self.claimants.iter().filter(|it| it.standing.waits()).map(|it| &it.claim.resources);
+            let claimed =
+                self.claimants.iter().filter(|it| it.standing.waits()).map(|it| it.wish(&self.capacity).resources);
             let claimed = claimed.filter(|needs| has_enough(&self.capacity, needs));
-            let mut wanted = asked.map(|bundle| &bundle.resources).chain(claimed);
+            let mut wanted = asked.map(|bundle| bundle.resources.clone()).chain(claimed);
             if job.is_parked {
                 return wanted.next().is_none().then_some((job.driver, Standing::Running));
             }
             let holding = self.holdings.get(&Some(job.driver))?;
-            wanted.any(|needs| has_any_of(&holding.lasting, needs)).then_some((job.driver, Standing::Parked))
+            wanted.any(|needs| has_any_of(&holding.lasting, &needs)).then_some((job.driver, Standing::Parked))
         };
         self.lingerers.iter().enumerate().filter_map(change).collect()
     }

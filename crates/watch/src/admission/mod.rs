@@ -1,29 +1,25 @@
 //! Which of the jobs that have claimed a part of the cluster may run. See journal/sharing.md.
 //!
-//! It keeps no state. A plan follows from what the shards list, and is carried out by telling them.
+//! A plan follows from what the shards list, and is carried out by telling them.
 
 mod deadlocks;
 mod lingering;
+mod usher;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::{thread, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::jobs::{Claim, Holding, Holdings, JobQuery, JobReport, Request, Standing};
-use upwell_protocol::{CallerId, Command, NodeId, Resources, View};
+use upwell_protocol::jobs::{Claim, Holding, Holdings, JobQuery, JobReport, Standing};
+use upwell_protocol::{CallerId, NodeId, Resources, View};
 
 use self::deadlocks::Site;
 use self::lingering::Lingerer;
+pub use self::usher::usher;
 use crate::jobs;
-use crate::line::{self, Error, Line, NODES_PER_S, unix_s};
+use crate::line::{Error, Line, unix_s};
 
-const PERIOD: Duration = Duration::from_secs(1);
-/// Two nodes may both take themselves for the usher, so a plan must hold for this long before it is carried out.
-const SECOND_LOOK_AFTER: Duration = Duration::from_millis(250);
 /// A job that still holds something this long after it was parked goes on.
 const PARKING_LIMIT_MS: u64 = 60_000;
-/// A deadlock is looked for once in so many periods, and broken if it is the same twice.
-const DEADLOCK_PERIODS: u64 = 5;
 const MAX_NAMED: usize = 3;
 
 /// The cluster at one moment.
@@ -40,8 +36,10 @@ pub struct Scene {
     lingerers: Vec<Lingerer>,
     names: BTreeMap<CallerId, String>,
     now_ms: u64,
-    /// Every node and shard has answered.
-    is_whole: bool,
+    /// A node that has not answered, or whose shard has not.
+    silent: Option<NodeId>,
+    /// The parked jobs that have long kept another program waiting.
+    needed: BTreeSet<CallerId>,
 }
 
 struct Claimant {
@@ -49,6 +47,23 @@ struct Claimant {
     claim: Claim,
     standing: Standing,
     since_ms: u64,
+}
+
+impl Claimant {
+    /// What it waits for. A job that has begun goes on with whatever is left of the cluster, as it would after a death.
+    fn wish(&self, claimable: &Resources) -> Claim {
+        let mut wish = match self.standing {
+            Standing::MadeWay { cpu, gpus } => Claim::new(cpu, gpus, self.claim.priority),
+            _ => self.claim.clone(),
+        };
+        if self.standing.is_parked()
+            && let rest = wish.resources.clone().at_most(claimable)
+            && !is_nothing(&rest)
+        {
+            wish.resources = rest;
+        }
+        wish
+    }
 }
 
 #[derive(Default, PartialEq, Debug)]
@@ -63,14 +78,22 @@ impl Scene {
         let (peers, view) = (line.peers(None)?, line.view()?);
         let (mut jobs, silent) = jobs::list(line)?;
         let answers = line.ask_of_jobs::<Holdings>(&peers, &JobQuery::Holdings);
-        let is_whole = silent.is_empty() && answers.len() == peers.len();
+        let unheard = peers.iter().map(|peer| peer.node).filter(|node| answers.iter().all(|(other, _)| other != node));
+        let silent = unheard.chain(silent).next();
         jobs.reverse();
-        Ok(Scene::new(&view, &jobs, answers, is_whole))
+        Ok(Scene::new(&view, &jobs, answers, silent))
     }
 
-    fn new(view: &View, earliest_first: &[JobReport], answers: Vec<(NodeId, Holdings)>, is_whole: bool) -> Self {
+    fn new(
+        view: &View,
+        earliest_first: &[JobReport],
+        answers: Vec<(NodeId, Holdings)>,
+        silent: Option<NodeId>,
+    ) -> Self {
         let mut capacity = Resources::default();
-        view.working_nodes().for_each(|node| capacity.add(&node.resources));
+        // What a silent node holds is not known, so none of it counts as free.
+        let heard = BTreeSet::from_iter(answers.iter().map(|(node, _)| *node));
+        view.working_nodes().filter(|it| heard.contains(&it.peer.node)).for_each(|node| capacity.add(&node.resources));
         let claimant = |job: &JobReport| {
             let turn = job.turn.clone().filter(|_| job.ending.is_none())?;
             Some(Claimant { driver: job.driver, claim: turn.claim, standing: turn.standing, since_ms: turn.since_ms })
@@ -91,6 +114,7 @@ impl Scene {
                 holding.by_tasks.add(&more.by_tasks);
                 holding.keeps_no_history |= more.keeps_no_history;
                 holding.is_immovable |= more.is_immovable;
+                holding.awaited = holding.awaited.into_iter().chain(more.awaited).min();
             }
         }
         sites.sort_by_key(|site| site.info.peer.node);
@@ -100,12 +124,24 @@ impl Scene {
         let is_parked = |job: &JobReport| job.turn.as_ref().is_some_and(|turn| turn.standing.is_parked());
         let lingerers = lingerers.map(|job| Lingerer { driver: job.driver, is_parked: is_parked(job) }).collect();
         let now_ms = (unix_s() * 1e3) as u64;
-        Scene { capacity, claimants, holdings, sites, unended, lingerers, names, now_ms, is_whole }
+        Scene {
+            capacity,
+            claimants,
+            holdings,
+            sites,
+            unended,
+            lingerers,
+            names,
+            now_ms,
+            silent,
+            needed: BTreeSet::new(),
+        }
     }
 
     /// Why this job waits, as the end of a sentence.
     pub fn reason_of(&self, job: CallerId) -> Option<String> {
-        self.plan(None).reasons.remove(&Some(job))
+        let silence = self.silent.map(|node| format!("a little for node {node}, or its shard, which does not answer"));
+        self.plan(None).reasons.remove(&Some(job)).or(silence)
     }
 
     /// The same for one that is about to be submitted.
@@ -166,20 +202,20 @@ impl Scene {
         for job in waiting.iter().filter(|job| !is_nothing(&self.held(job))) {
             room.subtract(&self.held(job));
             coming.add(&self.held(job));
-            if self.now_ms > job.since_ms + PARKING_LIMIT_MS {
-                plan.changes.push((job.driver, Standing::Unparkable));
-            }
         }
+        let is_stuck = |job: &Claimant| !is_nothing(&self.held(job)) && self.now_ms > job.since_ms + PARKING_LIMIT_MS;
+        let must_go_on = waiting.iter().filter(|job| is_stuck(job) || self.needed.contains(&job.driver));
+        plan.changes.extend(must_go_on.map(|job| (job.driver, Standing::Unparkable)));
         if !plan.changes.is_empty() {
             return plan;
         }
-        let mut line = Vec::from_iter(waiting.iter().map(|job| (Some(*job), &job.claim)));
+        let mut line = Vec::from_iter(waiting.iter().map(|job| (Some(*job), job.wish(&claimable))));
         if let Some(claim) = newcomer {
-            line.insert(line.partition_point(|(_, it)| it.priority >= claim.priority), (None, claim));
+            line.insert(line.partition_point(|(_, it)| it.priority >= claim.priority), (None, claim.clone()));
         }
         // Nothing passes it, or a stream of small jobs would keep a large one waiting for ever.
         let mut first_unserved = None;
-        for (job, Claim { resources: needs, priority }) in line {
+        for (job, Claim { resources: needs, priority }) in &line {
             let (driver, own) = (job.map(|it| it.driver), job.map(|it| self.held(it)).unwrap_or_default());
             let reason = if let Some(Standing::Yielded { holder, room }) = job.map(|it| it.standing)
                 && self.is_still_behind(holder, room)
@@ -197,12 +233,13 @@ impl Scene {
                 room.subtract(needs);
                 coming.subtract(&own);
                 plan.changes.extend(driver.map(|driver| (driver, Standing::Running)));
-                running.extend(job);
+                running.extend(*job);
                 continue;
             } else {
                 first_unserved = Some(driver);
                 if let Some(victims) = self.victims(&running, sum([&room, &coming]), needs, *priority) {
-                    plan.changes.extend(victims.iter().map(|it| (it.driver, Standing::Parked)));
+                    let made_way = |charge: Resources| Standing::MadeWay { cpu: charge.cpu, gpus: charge.gpus() };
+                    plan.changes.extend(victims.iter().map(|it| (it.driver, made_way(self.charge(it)))));
                     let leaving = waiting.iter().filter(|it| !is_nothing(&self.held(it)));
                     format!(
                         "until {} is parked",
@@ -279,98 +316,10 @@ fn listed(names: impl Iterator<Item = String>) -> String {
     }
 }
 
-/// Runs beside a node for as long as that does. It asks only that node, unless its shards list a job that has not ended.
-pub fn usher(mut line: Line, socket: &str, node: NodeId) {
-    let (is_so, mut suspects) = (|query| line::ask_of_local_jobs(socket, query) == Some(true), Vec::new());
-    let mut yielding = Vec::new();
-    for period in 1_u64.. {
-        thread::sleep(PERIOD);
-        if is_so(JobQuery::HasWaiting) {
-            _ = carry_out_plan(&mut line, node);
-        }
-        let earlier = std::mem::take(&mut yielding);
-        if is_so(JobQuery::HasLingering) {
-            yielding = make_lingerers_yield(&mut line, node, &earlier).unwrap_or_default();
-        }
-        if period.is_multiple_of(DEADLOCK_PERIODS) {
-            let earlier = std::mem::take(&mut suspects);
-            if is_so(JobQuery::HasUnended) {
-                suspects = end_deadlock(&mut line, node, &earlier).unwrap_or_default();
-            }
-        }
-    }
-}
-
-/// Parks those of this node's jobs that were found to be in the way `earlier` too. Returns all that are so now.
-fn end_deadlock(line: &mut Line, node: NodeId, earlier: &[CallerId]) -> Result<Vec<CallerId>, Error> {
-    let (view, requests) = (line.view()?, requests(line)?);
-    if requests.iter().all(|it| it.driver == requests[0].driver) {
-        return Ok(Vec::new());
-    }
-    let scene = Scene::of(line)?;
-    let changes = if scene.is_whole { scene.break_deadlock(&requests) } else { Vec::new() };
-    for &(job, standing) in &changes {
-        if earlier.contains(&job) && view.primary(job.shard).is_some_and(|peer| peer.node == node) {
-            set_standing(line, &view, job, standing);
-        }
-    }
-    Ok(changes.into_iter().map(|(job, _)| job).collect())
-}
-
-/// The same for those that have ended, and are to be parked or to go on.
-fn make_lingerers_yield(
-    line: &mut Line,
-    node: NodeId,
-    earlier: &[(CallerId, Standing)],
-) -> Result<Vec<(CallerId, Standing)>, Error> {
-    let (view, requests) = (line.view()?, requests(line)?);
-    let mut changes = Scene::of(line)?.make_lingerers_yield(&requests);
-    changes.retain(|(job, _)| view.primary(job.shard).is_some_and(|peer| peer.node == node));
-    for &(job, standing) in changes.iter().filter(|change| earlier.contains(change)) {
-        set_standing(line, &view, job, standing);
-    }
-    Ok(changes)
-}
-
-/// All that waits for room. A large cluster is asked less often.
-fn requests(line: &mut Line) -> Result<Vec<Request>, Error> {
-    let peers = line.peers(None)?;
-    thread::sleep(PERIOD * (peers.len() / NODES_PER_S) as u32);
-    let answers = line.ask_of_jobs::<Vec<Request>>(&peers, &JobQuery::Requests);
-    Ok(answers.into_iter().flat_map(|(_, it)| it).collect())
-}
-
-fn set_standing(line: &mut Line, view: &View, job: CallerId, standing: Standing) -> bool {
-    let command = Command::SetStanding { job, standing, at_ms: (unix_s() * 1e3) as u64 };
-    line.command(view.primary(job.shard).as_slice(), command)
-}
-
-/// That is for the node which lists the first job that waits.
-fn carry_out_plan(line: &mut Line, node: NodeId) -> Result<(), Error> {
-    let view = line.view()?;
-    thread::sleep(PERIOD * (view.living_nodes().count() / NODES_PER_S) as u32);
-    let mut changes = || -> Result<Vec<_>, Error> {
-        let scene = Scene::of(line)?;
-        let first = scene.claimants.iter().find(|it| it.standing.waits());
-        let is_usher = first.and_then(|it| view.primary(it.driver.shard)).is_some_and(|peer| peer.node == node);
-        Ok(if is_usher && scene.is_whole { scene.plan(None).changes } else { Vec::new() })
-    };
-    let earlier = changes()?;
-    if earlier.is_empty() {
-        return Ok(());
-    }
-    thread::sleep(SECOND_LOOK_AFTER);
-    for (job, standing) in changes()?.into_iter().take_while(|change| earlier.contains(change)) {
-        if !set_standing(line, &view, job, standing) {
-            break;
-        }
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::jobs::Standing::{Parked, Queued, Running, Unparkable};
+    use upwell_protocol::jobs::Standing::{MadeWay, Parked, Queued, Running, Unparkable};
+    use upwell_protocol::{TaskId, UNIT};
 
     use super::*;
 
@@ -390,7 +339,8 @@ mod tests {
             lingerers: Vec::new(),
             names: BTreeMap::new(),
             now_ms: 0,
-            is_whole: true,
+            silent: None,
+            needed: BTreeSet::new(),
         };
         for (number, &(standing, cpus, priority, held)) in jobs.iter().enumerate() {
             let claim = Claim { resources: Resources::cpus(cpus), priority };
@@ -404,6 +354,31 @@ mod tests {
 
     fn changes(scene: &Scene) -> Vec<(u32, Standing)> {
         scene.plan(None).changes.into_iter().map(|(driver, standing)| (driver.serial, standing)).collect()
+    }
+
+    fn made_way(cpus: i64) -> Standing {
+        MadeWay { cpu: cpus * UNIT, gpus: 0 }
+    }
+
+    #[test]
+    fn a_parked_job_waits_for_what_it_was_charged_or_for_all_that_is_left() {
+        assert_eq!(changes(&scene(&[(Running, 2, 0, 8), (Queued, 4, 1, 0)], 0)), [(0, made_way(8))]);
+        assert_eq!(changes(&scene(&[(made_way(8), 2, 0, 0), (Queued, 4, 1, 0)], 0)), [(1, Running)]);
+        assert_eq!(changes(&scene(&[(made_way(12), 12, 0, 0)], 1)), [(0, Running)]);
+        assert_eq!(changes(&scene(&[(made_way(12), 12, 0, 0)], 8)), []);
+    }
+
+    #[test]
+    fn neither_a_silent_shard_nor_a_parked_callee_is_waited_for_without_end() {
+        let (mut scene, mut patience) =
+            (scene(&[(made_way(8), 8, 0, 0), (Running, 2, 1, 0)], 0), usher::Patience::default());
+        scene.silent = Some(NodeId(1));
+        scene.holdings.get_mut(&Some(driver(0))).unwrap().awaited = Some(TaskId { caller: driver(1), position: 1 });
+        let mut look = |now_s: u64| {
+            scene.now_ms = now_s * 1000;
+            patience.judge(&mut scene).then(|| changes(&scene))
+        };
+        assert_eq!([1, 10, 20, 50].map(&mut look), [None, None, Some(vec![]), Some(vec![(0, Unparkable)])]);
     }
 
     #[test]
@@ -430,8 +405,8 @@ mod tests {
     fn no_more_are_parked_than_must_be_and_none_in_vain() {
         let running = [(Running, 2, 1, 2), (Running, 2, 0, 2), (Running, 2, 0, 2), (Unparkable, 2, 0, 2)];
         let with = |cpus, priority| changes(&scene(&[&running[..], &[(Queued, cpus, priority, 0)]].concat(), 0));
-        assert_eq!(with(2, 5), [(2, Parked)]);
-        assert_eq!(with(4, 5), [(1, Parked), (2, Parked)]);
+        assert_eq!(with(2, 5), [(2, made_way(2))]);
+        assert_eq!(with(4, 5), [(1, made_way(2)), (2, made_way(2))]);
         assert_eq!([with(8, 5), with(6, 1), with(2, 0)], [[], [], []]);
     }
 

@@ -27,6 +27,8 @@ T = TypeVar("T")
 
 PARKED = os.EX_TEMPFAIL
 _SPARE_STORE_BYTES = 256 << 20
+_LINGER_S = 60
+"""A simulator that loops would otherwise keep the allocation for as long as results are retained."""
 _CALL = "gathering at "
 """In the notice, ahead of the first node's address: the others are to say where they will listen."""
 
@@ -241,7 +243,14 @@ def _see_through(run: Run, address: str, name: str, options: Options, script: li
     """Shows the job's output. Returns its status, once it has no work left and its output is on the disk."""
     if "script" not in run.facts():
         if not waiting.until(lambda: outcome.is_listed(address, name), "the cluster does not say what jobs it has"):
-            flags = "--address", address, "--name", name, *["--pause-on-error"] * options.pause_on_error
+            flags = (
+                "--address",
+                address,
+                "--name",
+                name,
+                f"--linger-s={_LINGER_S}",
+                *["--pause-on-error"] * options.pause_on_error,
+            )
             if _upwell("submit", *flags, *script, stdout=subprocess.DEVNULL).wait():
                 raise LaunchError("the job has not been submitted")
         run.note(script=script)

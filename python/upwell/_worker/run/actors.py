@@ -29,7 +29,7 @@ from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import appends, consumers, escapes, finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
-from upwell._worker.run import identities
+from upwell._worker.run import identities, tallying
 from upwell._worker.run.exits import has_users_handler
 from upwell._worker.run.restarts import RestartReport
 from upwell._worker.steps.task_context import complete
@@ -472,6 +472,8 @@ class ActorInstance:
             raise RuntimeError("it has threads, or calls that overlap")
         rest = self.background and self.background.at_rest(self._instance)
         maps.overlapping.end_views()
+        if midway and thread.run:
+            midway = midway._replace(counts=tallying.counts_of(thread.run))
         state = actor_state.state_of(self._instance)
         saved = self.checkpointer.save((_Settings(self.settings), state, rest, midway, self.has_finalizers))
         with unrecorded():
@@ -486,7 +488,8 @@ class ActorInstance:
     def go_on(self, method: str) -> Any:
         """Runs the rest of the call that it was restored in the middle of."""
         midway, self.midway, self.marked_run = self.midway, None, thread.run
-        assert midway is not None
+        assert midway is not None and thread.run is not None
+        tallying.go_on_from(thread.run, midway.counts)
         return midway.run(self._instance, method)
 
     def note_restored(self, past: list[Any]) -> None:

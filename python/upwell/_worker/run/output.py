@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import collections
 import io
 import os
 import sys
@@ -11,18 +10,17 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from upwell._core.marks import Mark
 from upwell._core.process import process, thread
-from upwell._core.recording import site_of
 from upwell._native import Nondeterminism
 from upwell._worker.replay import outside
 from upwell._worker.replay.spawning import here
+from upwell._worker.run import print_places
 
 if TYPE_CHECKING:
-    from upwell._native import Run, Session
+    from upwell._native import Session
 
 _Stream = Literal["stdout", "stderr"]
 
 _LINE_LIMIT_BYTES = 64 << 10
-_MAX_COUNTED_STEPS = 4096
 
 _savepoints_left = 3
 """Most libraries draw once, and output snapshots would slow every later output. But a savepoint stalls its print."""
@@ -42,15 +40,13 @@ class Output:
         """The actor's class, if there is one."""
         self.unfinished: dict[tuple[int, _Stream], bytes] = {}
         """Each thread's partial line."""
-        self._counts: collections.OrderedDict[bytes, int] = collections.OrderedDict()
-        """Of the prints of each step that has lately printed."""
         sys.stdout, sys.stderr = (
             io.TextIOWrapper(_Sink(self, stream, descriptor), "utf-8", "backslashreplace", write_through=True)
             for stream, descriptor in (("stdout", 1), ("stderr", 2))
         )
 
     def write(self, stream: _Stream, data: bytes) -> None:
-        if is_repeated():
+        if thread.run and thread.run.finished:
             return
         key = threading.get_ident(), stream
         data = self.unfinished.pop(key, b"") + data
@@ -68,34 +64,30 @@ class Output:
                 self._send(stream, rest)
 
     def _send(self, stream: _Stream, data: bytes) -> None:
+        run, place = thread.run or process.task_run, None
+        if notes := None if run and run.is_rerun else Mark.notes:
+            is_own_thread = run is thread.run
+            place = (
+                print_places.of(run).next(run.id, data, is_own_thread=is_own_thread)
+                if run
+                else print_places.in_turn(data)
+            )
+        if is_repeated():
+            return
         is_drawn, driver = needs_output_snapshot(), thread.run.driver if thread.run else self.driver
         source = f"{self.owner or thread.label or 'worker'} pid={os.getpid()}"
         outside.send_background_inputs()
         text = data.decode(errors="replace")
-        if Mark.notes and not (thread.run and thread.run.is_rerun):
-            Mark.notes.printed(driver, (self._key_of(data), 1 + (stream == "stderr"), source), text, is_drawn)
+        if notes:
+            notes.printed(driver, place, (1 + (stream == "stderr"), source), text, is_drawn)
         else:
             self._session.print(driver, stream, source, text, is_drawn)
-
-    def _key_of(self, data: bytes) -> int:
-        """A replay's print has the same, so the job's shard keeps only one."""
-        if not ((run := thread.run) and counts_alike(run)):
-            return 0
-        count = self._counts[run.id] = self._counts.pop(run.id, 0) + 1
-        if len(self._counts) > _MAX_COUNTED_STEPS:
-            self._counts.popitem(last=False)
-        return site_of(run.id, count, data)
 
 
 def is_repeated() -> bool:
     """Whether this thread is replaying what is known to have been shown."""
     logical_thread = here.logical_thread
     return bool(thread.run.finished if thread.run else logical_thread and logical_thread.part.turns)
-
-
-def counts_alike(run: Run) -> bool:
-    """Whether this process has all that the step has done. A pickle from its middle has no count of that."""
-    return not ((actor := process.actor) and actor.marked_run is run and actor.recovered and actor.uses_pickles())
 
 
 def needs_output_snapshot() -> bool:

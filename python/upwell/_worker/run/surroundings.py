@@ -117,8 +117,9 @@ class Surroundings:
         inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
         os.environ["RAY_JOB_ID"] = program.job
-        if program.mark:
+        if program.mark or program.is_detached_from_job:
             Mark(program.mark, attachment.session)
+        if program.mark:
             if program.sources:
                 os.environ[JOB_VARIABLE] = program.sources.driver
             if "UPWELL_ADDRESS" not in environment.env_vars:

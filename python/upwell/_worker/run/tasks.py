@@ -61,7 +61,7 @@ class Tasks:
         function = thread.function = loaded.code[0]
         thread.attachment, self._captures = loaded.attachment, loaded.captures
         self._output.driver = driver = run.driver
-        process.task = label, driver, run.max_retries
+        process.task, process.task_run = (label, driver, run.max_retries), run
         self._snapshots.output_snapshots.task = run
         _take_races()
         Races.set_has_any(is_replaying and races.recall_inheritance())
@@ -103,6 +103,7 @@ class Tasks:
             self._snapshots.gatherer.note_call()
 
     def end(self, run: Run) -> None:
+        process.task_run = None
         if self.left_open or buffers.references or leftovers.has_started or _written() or "shelve" in sys.modules:
             self._note_open_files(run)
         if self._snapshots.gatherer.calls:
@@ -126,7 +127,7 @@ class Tasks:
 
     def abandon(self) -> None:
         """A cancellation has come just before a task's own code, or just after."""
-        thread.run = thread.attachment = thread.classes_named = self._captures = None
+        thread.run = thread.attachment = thread.classes_named = self._captures = process.task_run = None
         unwinding.end()
         self._snapshots.gatherer.end_task()
         self._snapshots.output_snapshots.end_task()

@@ -2,7 +2,7 @@
 
 use upwell_protocol::jobs::{JobNews, JobNote};
 use upwell_protocol::session::Warning;
-use upwell_protocol::{CallerId, Duration, Need, Time};
+use upwell_protocol::{CallerId, Duration, Need, TaskId, Time};
 use upwell_store::tables::Record;
 
 use super::shard_log::ShardLog;
@@ -22,8 +22,30 @@ pub(crate) struct OutputBudget {
     told: Option<CallerId>,
 }
 
-pub(crate) fn keep(cx: &mut Context, shard_log: &mut ShardLog, driver: CallerId, note: JobNote) {
+/// Among the prints of a step that is open, or of an actor's threads that belong to none.
+#[derive(Clone, Copy)]
+pub(crate) struct PrintPlace {
+    pub work_item: TaskId,
+    pub step: Option<TaskId>,
+    pub number: u64,
+}
+
+pub(crate) fn keep(
+    cx: &mut Context,
+    shard_log: &mut ShardLog,
+    place: Option<PrintPlace>,
+    driver: CallerId,
+    note: JobNote,
+) {
+    if let (Some(PrintPlace { work_item, step, number }), JobNews::Printed { key, .. }) = (place, &note.news)
+        && shard_log.tables().has_printed(work_item, step, number, *key)
+    {
+        return;
+    }
     match refusal(cx, shard_log, driver, &note.news) {
+        None if let Some(PrintPlace { work_item, step, number }) = place => {
+            shard_log.commit(cx, Record::Printed { work_item, step, number, driver, note: Box::new(note) })
+        }
         None => shard_log.commit(cx, Record::Job(driver, Box::new(note))),
         Some(_) if shard_log.output_budget.told.replace(driver) == Some(driver) => {}
         Some(why) => {

@@ -34,3 +34,4 @@ pub(crate) use self::snapshots::Snapshots;
 pub(crate) use self::sweeper::{Sweeper, retention};
 pub(crate) use self::visibility::Visibility;
 pub(crate) use gate::{Mark, Reached};
+pub(crate) use job_notes::PrintPlace;

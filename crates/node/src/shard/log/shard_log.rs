@@ -222,10 +222,20 @@ impl ShardLog {
 
     /// For what a worker prints, which is not worth a save of its own.
     pub fn notify_once_saved(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
+        self.notify_from(cx, None, driver, notice)
+    }
+
+    pub fn notify_from(
+        &mut self,
+        cx: &mut Context,
+        place: Option<super::PrintPlace>,
+        driver: CallerId,
+        notice: Notice,
+    ) {
         // Its driver need not wait for the copy that is kept.
         let shown_at = self.appended;
         if let Notice::Job(note) = &notice {
-            super::job_notes::keep(cx, self, driver, (**note).clone());
+            super::job_notes::keep(cx, self, place, driver, (**note).clone());
         }
         if let Some(notice) = notice.shown() {
             self.prints.hold(shown_at, driver, notice);

@@ -48,9 +48,11 @@ pub(crate) fn is_parked_task(tables: &Tables, work_item: &WorkItem) -> bool {
 /// From when the timeouts of this work item count at the earliest, if its job has been parked.
 pub(crate) fn timeouts_begin_at(now: Time, tables: &Tables, executor: &Executor, id: TaskId) -> Option<Time> {
     let work_item = tables.work_item(id)?;
-    let driver = work_item.spec().driver;
-    let parked_at = if tables.is_parked(driver) { now } else { *executor.parked_at.get(&driver)? };
-    (!work_item.is_detached).then_some(parked_at + RETURN_ALLOWANCE)
+    jobs_timeouts_begin_at(now, tables, executor, work_item.spec().driver).filter(|_| !work_item.is_detached)
+}
+
+pub(crate) fn jobs_timeouts_begin_at(now: Time, tables: &Tables, executor: &Executor, job: CallerId) -> Option<Time> {
+    Some(if tables.is_parked(job) { now } else { *executor.parked_at.get(&job)? } + RETURN_ALLOWANCE)
 }
 
 impl Parking {

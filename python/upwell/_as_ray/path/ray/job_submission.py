@@ -38,6 +38,7 @@ class JobType(str, enum.Enum):
     SUBMISSION, DRIVER = "SUBMISSION", "DRIVER"
 
 
+_NAMES = "name", "driver", "id", "job_id"
 _STATUSES = {"queued": "PENDING", "ended": "SUCCEEDED", "failed": "FAILED", "stopped": "STOPPED"}
 
 
@@ -110,7 +111,7 @@ class JobSubmissionClient(absent.Partial):
 
     def get_job_info(self, job_id: str) -> JobDetails:
         for last in False, True:
-            if row := next((row for row in self._rows() if job_id in (row["name"], row["driver"], row["id"])), None):
+            if row := next((row for row in self._rows() if job_id in map(row.get, _NAMES)), None):
                 return _details(row)
             if not last:  # It waits for the job's shard, if that is changing hands.
                 with contextlib.suppress(RuntimeError):
@@ -225,4 +226,6 @@ def _details(row: dict[str, Any]) -> JobDetails:
     ended_s, status = row["ended_s"], JobStatus(_STATUSES.get(row["state"], "RUNNING"))
     times_ms = int(row["started_s"] * 1e3), ended_s and int(ended_s * 1e3)
     command = f"python {row['command']}"
-    return JobDetails(row["name"], row["driver"], command, status, row["state"], *times_ms, row["exit_status"])
+    return JobDetails(
+        row["name"], row.get("job_id") or row["driver"], command, status, row["state"], *times_ms, row["exit_status"]
+    )

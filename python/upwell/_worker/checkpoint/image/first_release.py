@@ -17,9 +17,11 @@ from typing import Any, NamedTuple
 from upwell import _native
 from upwell._core import procfs
 from upwell._worker import own_source
+from upwell._worker.checkpoint.image import old_listings
 
 _OURS = os.path.dirname(os.path.dirname(own_source.__file__))
 _PROGRAM = Path(own_source.__file__).read_text() + "\nserve_first_release(kept, sources)\nwatch_old_tracebacks()"
+_LISTINGS = Path(old_listings.__file__).read_text() + "\nadapt()"
 _KEPT_IN = os.path.join(sys.prefix, "upwell-35")
 _SOURCES_SHA256 = "094e1d8433ddb91e82bf7c04aba7d0417dab9f1eed16af624f558c9137452ab0"
 _LACK = (
@@ -48,6 +50,12 @@ class Engine(NamedTuple):
         scope = {"__name__": "upwell._worker.own_source", "kept": (_KEPT_IN, _LACK), "sources": self.sources}
         code = _Call(compile, _PROGRAM, os.path.join(self.folder or _OURS, "_worker", "own_source.py"), "exec")
         return _Call(operator.getitem, (_Call(exec, code, scope), note), 1)
+
+
+def with_listings(note: object) -> object:
+    """What unpickles as the note, once it has run `old_listings` in the restored process."""
+    code = _Call(compile, _LISTINGS, old_listings.__file__, "exec")
+    return _Call(operator.getitem, (_Call(exec, code, {"__name__": old_listings.__name__}), note), 1)
 
 
 class _Call:

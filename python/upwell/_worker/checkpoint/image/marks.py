@@ -39,6 +39,8 @@ class Midway(NamedTuple):
     step: bytes
     cursor: bytes
     frames: list[Frame]
+    counts: Any = None
+    """Of its prints, and of its updates of metrics."""
 
     def run(self, instance: Any, method: str) -> Any:
         for frame in self.frames:

@@ -44,7 +44,7 @@ class Overhead:
         self._since_s, self._spent_s, self._snapshots = now_s, 0.0, 0
         if share >= _NOTABLE_SHARE:
             series = METRIC, "gauge", "", (("id", work_item.hex()), ("work", subject))
-            JobNotes(self._session).measured(driver, None, [(series, _HELP, 0.0, share)], False)
+            JobNotes(self._session).measured(driver, None, None, [(series, _HELP, 0.0, share)], False)
         if self._dominant_windows == _DOMINANT_WINDOWS:
             text = f"{subject} spends {share:.0%} of its time on snapshots, since {self._why()}."
             self._session.warn_once(driver, f"overhead:{subject}", text)

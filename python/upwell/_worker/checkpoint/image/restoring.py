@@ -181,7 +181,7 @@ def _check_held_files(header: Header, files: own_files.Outcome | None, moved: di
 
 def _encode(note: _Note, tag: int, engine: first_release.Engine) -> bytes:
     """An output snapshot takes over its session before any Python can run, so its handover comes first."""
-    pickled = pickle.dumps(note if tag == CHAIN_TAG else engine.around(note))
+    pickled = pickle.dumps(first_release.with_listings(note if tag == CHAIN_TAG else engine.around(note)))
     return note.session + pickled + len(pickled).to_bytes(_LENGTH_BYTES, "little") if tag == CHAIN_TAG else pickled
 
 

@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell._core.process import process
 from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, Recorder
 from upwell._worker.effects.files import copies, handles, maps
@@ -138,6 +139,8 @@ class _Trace(NamedTuple):
     """Of what it left there, if that was too much to keep."""
     is_lasting: bool = True
     """It may show if it is run twice."""
+    printed: bytes | Summary = b""
+    """To a submitted script's own streams."""
 
     def _lost(self) -> list[str]:
         """A folder that is mounted in another way passes for another disk, though it has the very same files."""
@@ -182,6 +185,7 @@ class _Watch:
         self._before: dict[str, Any] = {}
         self._positions: dict[str, int] = {}
         self._command = child_changes.Command()
+        self._scripts_positions: list[int] = []
 
     def _files(self) -> Iterator[tuple[str, int]]:
         for stream in "stdin", "stdout", "stderr":
@@ -201,6 +205,7 @@ class _Watch:
         texts = [os.fsdecode(part) for part in parts if isinstance(part, str | bytes | os.PathLike)]
         words = [*texts, *(word for text in texts for word in _WORDS.findall(text))][:_MAX_WORDS]
         paths = [os.path.join(folder, word) for word in words] + ([folder] if self._options.get("cwd") else [])
+        self._scripts_positions = process.script.output.positions() if process.script else []
         for stream, descriptor in self._files():
             self._positions[stream] = os.lseek(descriptor, 0, os.SEEK_CUR)
             if (handle := handles.find(descriptor)) and handle.path:
@@ -233,6 +238,7 @@ class _Watch:
             owned.note(path) if path in touched else owned.note_all(path)
         logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
         trace = _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
+        trace = trace._replace(printed=self._printed())
         _note_changes(trace)
         local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
         trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
@@ -246,7 +252,18 @@ class _Watch:
         tops = [path for path in tops if path in made or not disks.is_folder(path)]
         return trace._replace(checksums=tuple((path, copies.checksum_of(path)) for path in tops))
 
+    def _printed(self) -> bytes | Summary:
+        if not (process.script and self._scripts_positions):
+            return b""
+        was_paused = Recorder.set_paused(False)
+        try:
+            return outside.keep(process.script.output.since(self._scripts_positions))
+        finally:
+            Recorder.set_paused(was_paused)
+
     def imitate(self, trace: _Trace) -> None:
+        if process.script and (printed := outside.fetch(trace.printed)):
+            process.script.output.repeat(printed)
         identities = dict(trace.identities)
         _note_changes(trace)
         for path, disk in trace.changed:
