@@ -19,7 +19,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell._core import child_notes, class_changes, environments, names
+from upwell._core import child_notes, class_changes, environments, names, pauses
 from upwell._core.code import Code
 from upwell._core.ids import ActorID
 from upwell._core.process import Engine, attached, process, thread
@@ -105,6 +105,8 @@ class ActorClass(Remote, Generic[_Instance]):
         if is_detached and attachment.program.mark:
             attachment = attachment._replace(program=attachment.program.changed(mark=0, is_detached_from_job=True))
         name, deterministic = options.get("name"), options.get("deterministic", False)
+        if process.mender and (is_detached or deterministic):
+            process.mender.note_holder(pauses.DETACHED if is_detached else pauses.DETERMINISTIC, self.__name__)
         concurrency = extras.concurrency_of(options, decode(self._interface).is_async)
         placed = placement.place_actor(self.__name__, options, attachment)
         if _actor_launch_hook:

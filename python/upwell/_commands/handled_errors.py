@@ -78,11 +78,20 @@ def name_of(node: ast.expr) -> str:
     return node.attr if isinstance(node, ast.Attribute) else getattr(node, "id", "")
 
 
+def is_remote(node: ast.AST | None) -> bool:
+    return any("remote" in ast.unparse(it) for it in getattr(node, "decorator_list", ()))
+
+
 def _readers_among(nodes: list[ast.AST]) -> set[str]:
-    """The names of the functions that get results, however indirectly."""
-    functions = [node for node in nodes if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)]
+    """The names of the functions that get results, however indirectly. Only `self` calls an actor's method."""
+    methods = {it for node in nodes if isinstance(node, ast.ClassDef) and is_remote(node) for it in node.body}
+    functions = [
+        (f"self.{node.name}" if node in methods else node.name, node.body)
+        for node in nodes
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and not is_remote(node)
+    ]
     readers = set(READERS)
-    while more := {it.name for it in functions if it.name not in readers and any(_reads_in(it.body, readers))}:
+    while more := {name for name, body in functions if name not in readers and any(_reads_in(body, readers))}:
         readers |= more
     return readers
 
@@ -100,6 +109,8 @@ def _is_get(call: ast.Call) -> bool:
 def _is_reader(call: ast.Call, readers: set[str]) -> bool:
     """Not the built-in `map`, nor a dict's `get` for the sake of a function with that name."""
     name = name_of(call)
+    if isinstance(call.func, ast.Attribute) and f"{name_of(call.func.value)}.{name}" in readers:
+        return True
     return name in readers and name != "get" and (name != "map" or isinstance(call.func, ast.Attribute))
 
 

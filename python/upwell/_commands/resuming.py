@@ -10,29 +10,30 @@ import sys
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import upwell
-from upwell._commands import carrying_over, handled_errors
+from upwell._commands import handled_errors
+from upwell._commands.edits import carrying_over
+from upwell._commands.edits.uses import Progress
 from upwell._commands.projects import Project, Refusal
 from upwell._core import archives, pauses
 from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
 from upwell._core.process import Package, Sources, attached
-from upwell._core.sources import importer, layers, ownership
-from upwell._worker.steps import edited_file
+from upwell._core.sources import importer, late, layers, ownership
+from upwell._worker.steps.mending import waiting_steps
 
 _POLL_S = 0.2
 _MAX_DATA_FILES_SHOWN = 5
+_PACKED = ".zip", ".whl"
 
 
 def leave_plan(project: Project, sources: Sources) -> None:
     session, program = attached()
-    sent = {
-        key[0]: (it, key[2])
-        for key, it in (program.submitter.packages if program.submitter else {}).items()
-        if not key[1]
-    }
+    packages = program.submitter.packages if program.submitter else {}
+    sent = {key[0]: (it, key[2]) for key, it in packages.items() if not key[1] and os.path.isdir(key[0])}
+    modules = {key[0]: it.archive.hex() for key, it in packages.items() if key[1] and not key[0].endswith(_PACKED)}
     if project.folder and program.environment.working_dir:
         sent[str(project.folder)] = program.environment.working_dir, tuple(project.runtime_env["excludes"])
     texts = {file: source for file in importer.kept.files if (source := importer.kept_source(file))}
@@ -42,7 +43,7 @@ def leave_plan(project: Project, sources: Sources) -> None:
     folders = {path: (package.archive.hex(), excludes) for path, (package, excludes) in sent.items()}
     stored = [(package.digest, package.archive.hex()) for package in sources.layers]
     job = project.name or session.caller_id
-    plan = Plan(project.path, Path(project.path).read_bytes(), folders, stored, list(handlers.values()), job)
+    plan = Plan(project.path, Path(project.path).read_bytes(), folders, stored, list(handlers.values()), job, modules)
     Notes(session, session.caller_id).plan(plan)
 
 
@@ -52,10 +53,10 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
     plan, answers = notes.plan(), notes.answers()
     if plan is None:
         raise Refusal("that job was not submitted with --pause-on-error")
-    if not (waiting := notes.pauses(len(answers))):
+    if not (waiting := waiting_steps(notes, attached().session, len(answers))):
         raise Refusal("that job is not paused")
     place = notes.place(len(answers))
-    if verb not in ("run", "raise") and not place and any(why.startswith(pauses.SCRIPT) for why in waiting):
+    if verb not in ("run", "raise") and not place and any(why.startswith(pauses.SCRIPT) for why in waiting.values()):
         raise Refusal(
             "the script has raised where it cannot be entered again. `--run FILE` runs a file with its variables, "
             "which can save what its actors have, and `--raise` ends it. The job stays paused"
@@ -64,7 +65,7 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
         answer = Answer(verb, code=(os.path.abspath(argument), source := Path(argument).read_bytes()))
         ast.parse(source, argument)
     elif verb in ("reload", "force"):
-        answer = Answer("retry", _edits(plan, answers, notes.waiters(), place, argument, is_forced=verb == "force"))
+        answer = Answer("retry", _edits(plan, answers, notes, place, argument, is_forced=verb == "force"))
     elif verb == "retry" and place and (repeated := carrying_over.repeats_of(place, place.source)):
         raise Refusal(f"{repeated[0]}. The job stays paused. --reload --force goes on all the same")
     else:
@@ -86,14 +87,16 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
 def _edits(
     plan: Plan,
     answers: list[Answer],
-    waiters: set[tuple[str, str]],
+    notes: Notes,
     place: Place | None,
     folder: str,
     *,
     is_forced: bool,
 ) -> dict[str, Edit]:
     place_of = _Places(plan, folder)
-    had = _as_submitted(plan) | {file: edit.source for answer in answers for file, edit in answer.edits.items()}
+    had = _as_submitted(plan, notes.driver) | {
+        file: edit.source for answer in answers for file, edit in answer.edits.items()
+    }
     if not os.path.exists(place_of(plan.script)):
         raise Refusal(f"{place_of(plan.script)} is not on this machine. Say where the project is by --working-dir")
     new = {file for file in place_of.files() if file.endswith(".py")}
@@ -104,28 +107,15 @@ def _edits(
     data_files = [file for file in edits if not (file.endswith(".py") or file == plan.script)]
     obstacles = [f"{file}: only Python's files are sent again" for file in data_files[:_MAX_DATA_FILES_SHOWN]]
     edits = {file: edit for file, edit in edits.items() if file not in data_files}
-    for file, (before, source) in edits.items():
+    for file, (_, source) in edits.items():
         try:
             compile(source, place_of(file), "exec", dont_inherit=True)
         except SyntaxError as error:
             raise Refusal(f"{place_of(file)} does not compile: {error}. The job stays paused") from None
-        if edited_file.parses(before):
-            running = {name for path, name in waiters if _is_copy_of(file, path, plan)}
-            here = place if place and _is_copy_of(file, place.file, plan) else None
-            found = carrying_over.obstacles_in(
-                before, source, is_script=file == plan.script, running=running, place=here
-            )
-            obstacles += [f"{file}: {it}" for it in found]
-    if edits:
-        code = {
-            file: (had.get(file, b""), data)
-            for file, data in now.items()
-            if file.endswith(".py") or file == plan.script
-        }
-        if place and not place.names:
-            before, source = (carrying_over.passed_part(place, it) for it in code[plan.script])
-            code[plan.script] = before, source
-        obstacles += edited_file.stale_uses(code)
+    code = (
+        {file: it for file, it in part.items() if file.endswith(".py") or file == plan.script} for part in (had, now)
+    )
+    obstacles += carrying_over.obstacles_to(next(code), next(code), plan.script, _progress(plan, notes, place, had))
     repeated = []
     if place:
         source_now = next((it for file, it in now.items() if _is_copy_of(file, place.file, plan)), None)
@@ -138,6 +128,17 @@ def _edits(
             "none of the job's code has been edited. It stays paused; without --reload it tries again as it is"
         )
     return edits
+
+
+def _progress(plan: Plan, notes: Notes, place: Place | None, files: Iterable[str]) -> Progress:
+    def original(path: str) -> str:
+        return next((it for it in files if _is_copy_of(it, path, plan)), path)
+
+    waiters = notes.waiters()
+    originals = {path: original(path) for path, _ in waiters}
+    running = frozenset((originals[path], name) for path, name in waiters)
+    place = place and place._replace(file=original(place.file))
+    return Progress(running, frozenset(notes.bound()) or None, frozenset(notes.holders()), place)
 
 
 class _Places:
@@ -166,13 +167,14 @@ class _Places:
                     yield from (os.path.join(folder, it.relative_to(entry.parent)) for it in files)
 
 
-def _as_submitted(plan: Plan) -> dict[str, bytes]:
-    files: dict[str, bytes] = {}
+def _as_submitted(plan: Plan, driver: str) -> dict[str, bytes]:
     session = attached().session
+    files = late.sources_of(driver, session)
     for digest, value in plan.layers:
         layer = layers.fetch(Package(digest, upwell.ObjectRef.from_hex(value)), session)
         files |= {file: zlib.decompress(packed) for file, packed in layer.files.items()}
-    for folder, (value, _) in plan.folders.items():
+    modules = [(os.path.dirname(path), value) for path, value in plan.modules.items()]
+    for folder, value in *modules, *((path, value) for path, (value, _) in plan.folders.items()):
         with zipfile.ZipFile(io.BytesIO(upwell.get(upwell.ObjectRef.from_hex(value)))) as archive:
             files |= {os.path.join(folder, it): archive.read(it) for it in archive.namelist() if not it.endswith("/")}
     return files | {plan.script: plan.source}
@@ -180,4 +182,7 @@ def _as_submitted(plan: Plan) -> dict[str, bytes]:
 
 def _is_copy_of(file: str, path: str, plan: Plan) -> bool:
     copy = ownership.unpacked_folder(path)
-    return file == path or (copy is not None and file in [it + path.removeprefix(copy) for it in plan.folders])
+    folders = *plan.folders, *map(os.path.dirname, plan.modules)
+    return file == os.path.normpath(path) or (
+        copy is not None and file in [it + path.removeprefix(copy) for it in folders]
+    )

@@ -459,6 +459,8 @@ def _execute(path: str, source: str, argv: list[str], entry: Entry | None, names
         try:
             path = _enter(entry, path, namespace) if entry else path
             namespace.update(__file__=path, __builtins__=builtins)
+            if process.mender and (edited := process.mender.edited_source(path)):
+                source = importlib.util.decode_source(edited)
             # This machine may have no such file, or another version of it.
             linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
             if process.mender:

@@ -32,7 +32,7 @@ from upwell._core.process import attached, process, thread
 T = TypeVar("T")
 _Attributes = dict[str, Any]
 
-_real_fill = cloudpickle._class_setstate
+_real_fill, _real_fill_function = cloudpickle._class_setstate, cloudpickle._function_setstate
 
 
 class Source(enum.Enum):
@@ -110,6 +110,8 @@ class _Reader(threading.local):
     """None for a checkpoint, or for a pickle that the user's own code loads."""
     later: tuple[Callable[[], None], ...] = ()
     """What can be done only once the pickle is whole."""
+    arrivals: tuple[Any, ...] = ()
+    """The functions and classes that it has by value, if they may lack an edit."""
 
 
 _reader = _Reader()
@@ -131,6 +133,9 @@ def load_from(source: Source, load: Callable[[Any], T], payload: Any) -> T:
         if reader.later is not earlier:
             for finish in reader.later[len(earlier) :]:
                 finish()
+        if reader.arrivals and outer is None and process.mender:
+            arrivals, reader.arrivals = reader.arrivals, ()
+            process.mender.mend_arrivals(list(arrivals))
         return value
     finally:
         reader.source, reader.later = outer, earlier
@@ -179,7 +184,19 @@ def _fill(cls: type, state: tuple[_Attributes, dict[str, Any]]) -> type:
         if is_blank:
             received[cls] = stamp.times
     _blank.discard(cls)
+    _note_arrival(cls)
     return cls
+
+
+@functools.wraps(_real_fill_function)
+def _fill_function(function: Any, state: Any) -> None:
+    _real_fill_function(function, state)
+    _note_arrival(function)
+
+
+def _note_arrival(definition: Any) -> None:
+    if process.mender and process.mender.heeded and _reader.source is not None:
+        _reader.arrivals += (definition,)
 
 
 def _is_constructors(source: Source) -> bool:
@@ -307,4 +324,4 @@ def _made_once(make: Callable[..., type]) -> Callable[..., type]:
 
 cloudpickle._make_skeleton_class = _made_once(cloudpickle._make_skeleton_class)
 cloudpickle._make_skeleton_enum = _made_once(cloudpickle._make_skeleton_enum)
-cloudpickle._class_setstate = _fill
+cloudpickle._class_setstate, cloudpickle._function_setstate = _fill, _fill_function

@@ -1,7 +1,7 @@
 """The notes by which a job that pauses at errors, and `upwell resume`, hear of each other. See journal/mending.md.
 
 They are among its driver's sources, where the first note with a key stands for good. Answers are numbered from 1, and
-a pause lasts until the next. `crates/store/src/tables/sources.rs` reads both kinds, to list the job as paused.
+a pause lasts until the next, or until its steps have ended. `crates/store/src/tables/sources.rs` reads those too.
 """
 
 from __future__ import annotations
@@ -16,7 +16,10 @@ from upwell._native import Failure, Session
 SCRIPT = "the script"
 """What has raised, if no task or call has."""
 _PLAN, _PAUSE, _ANSWER, _WAITER = "<plan>", "<pause>", "<answer>", "<waiter>"
-_PLACE, _ENDED = "<place>", "<ended>"
+_PLACE, _ENDED, _STEP, _LEFT, _ERROR = "<place>", "<ended>", "<step>", "<left>", "<error>"
+_SETTLED, _HOLDER, _BOUND = "<settled>", "<holder>", "<bound>"
+CHILD, DETACHED, DETERMINISTIC = "a child process", "the detached actor", "the deterministic actor"
+"""What may run the job's code, and takes no edits."""
 
 
 class Handler(NamedTuple):
@@ -40,6 +43,8 @@ class Plan(NamedTuple):
     handlers: list[Handler]
     job: str
     """Its name, or else its driver's ID."""
+    modules: dict[str, str] = {}  # noqa: RUF012
+    """The ID of the archive of each of its `py_modules`, by its path."""
 
 
 Path = tuple[tuple[str, int], ...]
@@ -85,7 +90,7 @@ class Answer(NamedTuple):
 
 class Notes:
     def __init__(self, session: Session, driver: str) -> None:
-        self._session, self._driver = session, driver
+        self._session, self.driver = session, driver
 
     def plan(self, own: Plan | None = None) -> Plan | None:
         return next(map(_unpacked, self._offer(_PLAN, own and _packed(own)).values()), None)
@@ -97,14 +102,44 @@ class Notes:
     def answers(self) -> list[Answer]:
         return list(map(_unpacked, self._offer(_ANSWER, None).values()))
 
-    def pause(self, answers: int, why: str) -> None:
-        """All that have raised alike share a note."""
+    def pause(self, answers: int, why: str, step: str, error: int) -> None:
+        """`error` is the same for all that have raised alike."""
+        self._offer(f"{_STEP}{answers:06}{step}", why.encode(errors="replace"))
+        self._offer(f"{_ERROR}{answers:06}{error}", b"")
         self._offer(f"{_PAUSE}{answers:06}{why}", b"")
 
-    def pauses(self, answers: int) -> list[str]:
-        """Why each is waiting that has had so many answers."""
-        prefix = f"{_PAUSE}{answers:06}"
-        return [key.removeprefix(prefix) for key in self._offer(prefix, None)]
+    def pauses(self, answers: int) -> dict[str, str]:
+        """Why each step is waiting that has had so many answers. Format 38 named no steps."""
+        if not (steps := self._listed(f"{_STEP}{answers:06}")):
+            return {SCRIPT + why: why for why in self._listed(f"{_PAUSE}{answers:06}")}
+        left = self._listed(f"{_LEFT}{answers:06}")
+        return {step: why.decode() for step, why in steps.items() if step not in left}
+
+    def leave(self, answers: int, step: str) -> None:
+        """It has ended with no answer."""
+        self._offer(f"{_LEFT}{answers:06}{step}", b"")
+
+    def has_paused_at(self, answers: int, error: int) -> bool:
+        """Format 38 noted no errors, and took each for any other."""
+        errors = self._listed(f"{_ERROR}{answers:06}")
+        return not errors or str(error) in errors
+
+    def is_settled(self, number: int, *, settles: bool = False) -> bool:
+        """Whether that answer is so old that no process would begin a step without it."""
+        return bool(self._offer(f"{_SETTLED}{number:06}", b"" if settles else None))
+
+    def note_holder(self, kind: str, name: str) -> None:
+        self._offer(f"{_HOLDER}{kind}\0{name}", b"")
+
+    def holders(self) -> set[tuple[str, str]]:
+        return self._pairs(_HOLDER)
+
+    def note_bound(self, names: list[str]) -> None:
+        """The script has these globals."""
+        self._offer(f"{_BOUND}{len(names)}", " ".join(names).encode(errors="replace"))
+
+    def bound(self) -> set[str]:
+        return {name for names in self._listed(_BOUND).values() for name in names.decode().split()}
 
     def place(self, answers: int, own: Place | None = None) -> Place | None:
         """Of the script's pause after so many answers."""
@@ -119,11 +154,16 @@ class Notes:
         self._offer(f"{_WAITER}{file}\0{function}", b"")
 
     def waiters(self) -> set[tuple[str, str]]:
-        keys = (key.removeprefix(_WAITER).partition("\0") for key in self._offer(_WAITER, None))
-        return {(file, function) for file, _, function in keys}
+        return self._pairs(_WAITER)
+
+    def _pairs(self, prefix: str) -> set[tuple[str, str]]:
+        return {key.partition("\0")[::2] for key in self._listed(prefix)}
+
+    def _listed(self, prefix: str) -> dict[str, bytes]:
+        return {key.removeprefix(prefix): data for key, data in self._offer(prefix, None).items()}
 
     def _offer(self, key: str, data: bytes | None) -> dict[str, bytes]:
-        found = self._session.offer_source(self._driver, key.encode(errors="replace").decode(), data)
+        found = self._session.offer_source(self.driver, key.encode(errors="replace").decode(), data)
         if isinstance(found, Failure):
             raise exception_of(found)
         return dict(found)

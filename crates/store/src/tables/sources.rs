@@ -15,6 +15,8 @@ const MAX_BYTES_PER_PROGRAM: usize = 16 << 20;
 const JOB_NOTE: &str = "<job>";
 /// The notes of a job that pauses at errors, as `_core/pauses.py` has them.
 const PAUSE_NOTE: &str = "<pause>";
+const STEP_NOTE: &str = "<step>";
+const LEFT_NOTE: &str = "<left>";
 const ANSWER_NOTE: &str = "<answer>";
 const PLAN_NOTE: &str = "<plan>";
 const END_NOTE: &str = "<ended>";
@@ -44,8 +46,15 @@ impl Sources {
         let notes = &self.0.get(&driver)?.by_key;
         let keys_from = |prefix: &str| notes.range(prefix.to_owned()..).map(|(key, _)| key);
         let answers = keys_from(ANSWER_NOTE).take_while(|key| key.starts_with(ANSWER_NOTE)).count();
-        let prefix = format!("{PAUSE_NOTE}{answers:06}");
-        keys_from(&prefix).next()?.strip_prefix(&prefix)
+        let prefix = format!("{STEP_NOTE}{answers:06}");
+        let mut steps = keys_from(&prefix).map_while(|key| Some((key, key.strip_prefix(&prefix)?))).peekable();
+        if steps.peek().is_none() {
+            // Format 38 named no steps.
+            let prefix = format!("{PAUSE_NOTE}{answers:06}");
+            return keys_from(&prefix).next()?.strip_prefix(&prefix);
+        }
+        let (waiting, _) = steps.find(|(_, step)| !notes.contains_key(&format!("{LEFT_NOTE}{answers:06}{step}")))?;
+        str::from_utf8(&notes[waiting]).ok()
     }
 
     /// Nobody will answer a pause of this job any more.

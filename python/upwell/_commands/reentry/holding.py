@@ -17,7 +17,7 @@ from upwell._commands.reentry import places, repeats, rewriting
 from upwell._core.pauses import Path, Place
 from upwell._core.process import process
 from upwell._core.sources import importer
-from upwell._worker.steps import edited_file
+from upwell._worker.steps.successors import codes_in
 from upwell.exceptions import NondeterminismError, RayError, SessionLost
 
 _sources: dict[int, tuple[CodeType, bytes | str]] = {}
@@ -35,7 +35,7 @@ def begin(script: str) -> None:
 
 
 def _noted(code: CodeType, source: bytes | str) -> CodeType:
-    _sources.update((id(it), (it, source)) for it in (code, *edited_file.codes_in(code)))
+    _sources.update((id(it), (it, source)) for it in (code, *codes_in(code)))
     return code
 
 

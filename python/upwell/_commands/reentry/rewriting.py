@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 from upwell._commands import handled_errors
 from upwell._commands.reentry import places, repeats
 from upwell._core.pauses import Path
-from upwell._worker.steps import edited_file
+from upwell._worker.steps.successors import codes_in
 
 PREFIX = "_upwell_"
 """Of each name that is added. With a depth, it names the iterator or the `ExitStack` of the block at that depth."""
@@ -93,7 +93,7 @@ def _rewrite_functions(tree: ast.Module, plain: CodeType, but: ast.AST | None = 
         and function.name in drivers
         and function is not but
         and counts[names := places.names_of(nesting)] == 1
-        and not any("remote" in ast.unparse(it) for each in nesting for it in vars(each)["decorator_list"])
+        and not any(map(handled_errors.is_remote, nesting))
         and _can_be_handed_over(function)
     ]
     for function, names in chosen:
@@ -138,7 +138,7 @@ def _own_nodes(node: ast.AST) -> Iterable[ast.AST]:
 
 def _variables_of(function: ast.FunctionDef, plain: CodeType) -> list[str]:
     place = function.name, min([function.lineno, *(it.lineno for it in function.decorator_list)])
-    code = next((it for it in edited_file.codes_in(plain) if (it.co_name, it.co_firstlineno) == place), None)
+    code = next((it for it in codes_in(plain) if (it.co_name, it.co_firstlineno) == place), None)
     if not code:  # Dead code is not compiled.
         return []
     # From Python 3.12 on, a comprehension's variables are listed too, though the function may read such a global.

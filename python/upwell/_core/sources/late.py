@@ -16,7 +16,7 @@ from importlib.util import spec_from_file_location
 from upwell._core.process import Sources, process
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._core.sources import importer, ownership
-from upwell._native import Failure, Recorder, SessionLost
+from upwell._native import Failure, Recorder, Session, SessionLost
 
 _MAX_OFFERED_BYTES = 1 << 20
 _OFF_THE_PATH = "*"
@@ -123,6 +123,13 @@ class LateModules:
             if found and not isinstance(found, Failure):
                 return [(parts[2], parts[3], source) for key, source in found if (parts := key.split("\0"))]
         return []
+
+
+def sources_of(driver: str, session: Session) -> dict[str, bytes]:
+    """Those that the processes of that program's first edition have offered, by their files."""
+    found = session.offer_source(driver, "0\0", None)
+    notes = [] if isinstance(found, Failure) else [(key.split("\0"), packed) for key, packed in found]
+    return {parts[2]: zlib.decompress(packed) for parts, packed in notes if parts[1] != _WRITTEN}
 
 
 def _recall(name: str) -> tuple[str, bytes] | None:

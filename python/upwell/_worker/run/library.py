@@ -86,7 +86,8 @@ class Library:
                     each.inheritance.note_names(each.target, each.definitions)
             return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
 
-    def load(self, payload: Incoming) -> Loaded:
+    def load(self, payload: Incoming, heeded: int = 0) -> Loaded:
+        """`heeded` counts the job's answers that an actor had taken when it was pickled."""
         if is_error(payload):
             raise exception_of(payload)
         content = digest(forwarded(payload))
@@ -96,11 +97,11 @@ class Library:
             attachment = Attachment(self._session, parcel.program)
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
+            if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
+                self._mender(attachment).begin_loading(heeded)
             fingerprint = self._make_room(parcel)
             unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)
-            if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
-                self._mender(attachment).note_definitions(code[1])
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
             inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import functools
 import os
 import pickle
 import sys
@@ -235,7 +236,9 @@ class Worker:
                     function, begin = self._tasks.begin(run, label)
                 else:
                     function = actor.begin_call(run, label)
-                    if actor.midway is not None:
+                    if actor.midway is not None and process.mender:
+                        function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                    elif actor.midway is not None:
                         function, args = actor.go_on, pickle.dumps((label,))
                         opened = label, returns, args, needed
                 if "torch" in sys.modules:
@@ -342,7 +345,7 @@ class Worker:
             gpus.keep(self._session, actor_state.gpus_of(checkpoint))
             code = actor_state.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
-            actor = self._become_actor(order, code, payload)
+            actor = self._become_actor(order, code, payload, actor_state.heeded_by(checkpoint))
             actor.restore(checkpoint)
             self._output.owner = actor.settings.description or self._output.owner
         except Exception as error:
@@ -355,9 +358,11 @@ class Worker:
             restoring.give_way(self._session)
         self._run(run)
 
-    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> ActorInstance:
+    def _become_actor(
+        self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming, heeded: int = 0
+    ) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
-        loaded = self._library.load(payload)
+        loaded = self._library.load(payload, heeded)
         self._output.owner = loaded.target.__name__
         checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
         process.actor = ActorInstance(order, checkpointer, loaded, self, self._past_turns)

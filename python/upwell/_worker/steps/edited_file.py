@@ -4,93 +4,256 @@ from __future__ import annotations
 
 import ast
 import contextlib
+import copy
+import dis
+import functools
 import importlib
 import linecache
 import os
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator
 from importlib.util import decode_source
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from upwell._core import script_classes
 from upwell._core.sources import importer, ownership
+from upwell._worker.steps.successors import codes_in, misfit_of, pairs_in
 
 _Namespace = dict[str, Any]
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
 _IMPORTS = ast.Import, ast.ImportFrom
 _CONSTANT_PARTS = ast.Constant, ast.Tuple, ast.UnaryOp, ast.BinOp, ast.unaryop, ast.operator, ast.Load
+_OF_ANY_CLASS = {
+    "__module__",
+    "__qualname__",
+    "__dict__",
+    "__firstlineno__",
+    "__static_attributes__",
+    "__classdictcell__",
+}
+_OF_ANY_CLASS |= {"__annotations__", "__annotate_func__"}
 
 
 class EditedFile:
+    """What has taken the edit already is left as it is, so it may be applied to all that arrives by value."""
+
     def __init__(
         self, file: str, before: bytes | None, source: bytes, on_omission: Callable[[str], None] | None = None
     ) -> None:
         """`before` is None for a script whose source has not been kept. `on_omission` is for a job that goes on, whose
         running functions are expected to end as they began."""
-        self._file, self._before, self._source, self._on_omission = file, before, source, on_omission
+        self.file, self._before, self._source, self._on_omission = file, before, source, on_omission
 
-    def apply(self, functions: list[FunctionType], classes: list[type], *, is_loaded: bool) -> None:
-        """`is_loaded` says that its module, if that is here, was made from the source before."""
-        module = next((it for it in list(sys.modules.values()) if ownership.file_of(it) == self._file), None)
-        if not (functions or module):
-            return
+    def loaded_module(self) -> ModuleType | None:
+        return next((it for it in list(sys.modules.values()) if self._is_own(ownership.file_of(it))), None)
+
+    def _is_own(self, path: object) -> bool:
+        return type(path) is str and path.endswith(os.path.basename(self.file)) and importer.absolute(path) == self.file
+
+    @functools.cached_property
+    def _tree(self) -> ast.Module:
+        return parsed(self._source, self.file)
+
+    @functools.cached_property
+    def _old_tree(self) -> ast.Module | None:
+        return None if self._before is None else parsed(self._before, self.file)
+
+    @functools.cached_property
+    def _code(self) -> CodeType:
         try:
-            tree = ast.parse(self._source, self._file)
-            new = list(codes_in(importer.compiled(self._source, self._file)))
+            return importer.compiled(self._source, self.file)
         except SyntaxError as error:
-            _say(f"{self._file} does not compile: {error}")
+            _say(f"{self.file} does not compile: {error}")
             os._exit(1)
-        lines = decode_source(self._source).splitlines(keepends=True)
-        linecache.cache[self._file] = len(self._source), None, lines, self._file
-        old_tree = None if self._before is None else ast.parse(self._before)
-        old = list(codes_in(importer.compiled(self._before, self._file))) if self._before else []
-        copies = {
-            id(it.__globals__): it.__globals__ for it in functions if it.__globals__.get("__file__") == self._file
-        }
-        if old_tree is None:
-            _say(f"{self._file} has been edited. Only what is within its functions is run as it is now.")
-        else:
-            stale = vars(module) if module and is_loaded else None
-            with self._trying("its variables and new definitions"):
-                self._update_module(old_tree, tree, stale, list(copies.values()), classes)
+
+    @functools.cached_property
+    def _new(self) -> dict[CodeType, CodeType]:
+        return {it: it for it in codes_in(self._code)}
+
+    @functools.cached_property
+    def _successors(self) -> dict[CodeType, CodeType | None]:
+        old = importer.compiled(self._before or b"", self.file)
+        return {code: successor for _, code, successor in pairs_in(old, self._code)}
+
+    @functools.cached_property
+    def _unique(self) -> dict[tuple[str, ...], CodeType]:
+        found = [(names, code) for names, code, _ in pairs_in(self._code, None)]
+        counts = Counter(names for names, _ in found)
+        return {names: code for names, code in found if counts[names] == 1}
+
+    @functools.cached_property
+    def _changed(self) -> list[ast.stmt]:
+        return _changed(self._old_tree.body, self._tree.body) if self._old_tree else []
+
+    @functools.cached_property
+    def _signatures(self) -> list[dict[tuple[str, int], ast.arguments]]:
+        """Before and now, by the name and the first line of their code."""
+        functions = ast.FunctionDef, ast.AsyncFunctionDef
+        found = [
+            [it for it in ast.walk(tree or ast.Pass()) if isinstance(it, functions)]
+            for tree in (self._old_tree, self._tree)
+        ]
+        return [
+            {(it.name, min(each.lineno for each in (it, *it.decorator_list))): it.args for it in part} for part in found
+        ]
+
+    def has_replaced(self, code: CodeType) -> bool:
+        return self._is_own(code.co_filename) and code not in self._new
+
+    def apply(self, functions: list[FunctionType], classes: list[type], stale: ModuleType | None) -> None:
+        """`stale` is its module, if that has been made from the source before."""
+        if not ((functions or stale) and self._code):
+            return
+        formers = [it.__code__ for it in functions]
         for function in functions:
             with self._trying(function.__qualname__):
-                former, function.__code__ = function.__code__, _successor(function.__code__, old, new)
-                if old_tree:
-                    _update_defaults(function, _node_of(former, old_tree), _node_of(function.__code__, tree))
+                function.__code__ = self._successor_of(function)
+        lines = decode_source(self._source).splitlines(keepends=True)
+        linecache.cache[self.file] = len(self._source), None, lines, self.file
+        if stale:
+            self._update_globals(vars(stale), is_whole=True)
+        copies = {
+            id(it.__globals__): it.__globals__ for it in functions if self._is_own(it.__globals__.get("__file__"))
+        }
+        for variables in (it for it in copies.values() if not (stale and it is vars(stale))):
+            self._update_globals(variables, is_whole=False)
+        for cls, old, new in self._changed_classes(classes):
+            with self._trying(cls.__qualname__):
+                self._update_class(cls, old, new, is_stale=bool(stale))
+        for function, former in zip(functions, formers, strict=True):
+            with self._trying(function.__qualname__):
+                self._update_defaults(function, former)
+        if self._old_tree is None:
+            _say(f"{self.file} has been edited. Only what is within its functions is run as it is now.")
         for frame in () if self._on_omission else sys._current_frames().values():
             while frame := frame.f_back:  # type: ignore[assignment]
-                if frame.f_code.co_filename == self._file and frame.f_code not in new:
+                if self.has_replaced(frame.f_code):
                     self._leave_out(frame.f_code.co_name, "it was running when the snapshot was taken")
 
-    def _update_module(
-        self, old: ast.Module, new: ast.Module, stale: _Namespace | None, copies: list[_Namespace], classes: list[type]
-    ) -> None:
-        name = (stale or copies[0])["__name__"]
-        changed = _changed(old.body, new.body)
-        if name not in script_classes.MODULES:
-            variables = stale or vars(importlib.import_module(name))
-            if stale:
-                self._run(changed, variables, variables)
-            for copy in (it for it in copies if it is not variables):
-                copy.update(variables | copy | {it: variables[it] for it in names_in(changed) if it in variables})
-        elif self._on_omission:
-            for variables in {id(it): it for it in (*copies, *([stale] if stale else []))}.values():
-                self._run(_lacking(old, new, variables), variables, variables)
-        else:
-            raise LookupError("it is a script")
-        for path, old_class, new_class in _classes_in(old.body, new.body):
-            for cls in (it for it in classes if (vars(it).get("__module__"), it.__qualname__) == (name, path)):
-                scope = dict(vars(cls))
-                self._run(changed := _changed(old_class.body, new_class.body), _globals_of(cls) or variables, scope)
-                for attribute in names_in(changed) & scope.keys():
-                    setattr(cls, attribute, scope[attribute])
-                if stale and new_class.decorator_list and _variables_in(changed):  # as a dataclass's defaults
-                    self._leave_out(path, "its decorator has used the former values")
+    def _successor_of(self, function: FunctionType) -> CodeType:
+        """Its name serves if it is of another version, or has been compiled otherwise, as a script's are."""
+        code, names = function.__code__, tuple(it for it in _name_of(function).split(".") if it != "<locals>")
+        namesake = None if self._on_omission and code.co_name == "<lambda>" else self._unique.get(names)
+        successor = self._new.get(code) or self._successors.get(code, namesake)
+        why = misfit_of(code, successor) if successor else "the file has no one function of that name"
+        if why and not self._on_omission:  # A job's edit has been checked, and nothing can call such a one any more.
+            raise LookupError(why)
+        return successor if successor and not why else code
 
-    def _run(self, statements: list[ast.stmt], variables: _Namespace, scope: _Namespace) -> None:
-        exec(compile(ast.Module(statements, []), self._file, "exec", dont_inherit=True), variables, scope)
+    def _update_globals(self, variables: _Namespace, *, is_whole: bool) -> None:
+        """Those that have come by value are only the ones that their functions had named."""
+        if self._old_tree is None:
+            return
+        if (name := variables["__name__"]) in script_classes.MODULES:
+            if self._on_omission:
+                self._run_each(self._lacking(variables), variables)
+            else:
+                self._leave_out("its variables and new definitions", "it is a script")
+        elif is_whole:
+            self._run_each(self._changed, variables)
+        elif wanted := (self._names_read - variables.keys()) | (self._rebound & variables.keys()):
+            with self._trying("its variables and new definitions"):
+                module = vars(importlib.import_module(name))
+                variables.update({it: module[it] for it in sorted(wanted) if it in module})
+
+    @functools.cached_property
+    def _rebound(self) -> set[str]:
+        return names_in(self._changed) & names_in(self._old_tree.body if self._old_tree else [])
+
+    @functools.cached_property
+    def _names_read(self) -> set[str]:
+        """Its new globals, and those that its edited definitions name."""
+        former = set(map(ast.dump, self._old_tree.body if self._old_tree else []))
+        edited = (it for it in self._tree.body if isinstance(it, _DEFINITIONS) and ast.dump(it) not in former)
+        return {name for it in edited for name in _globals_in(it)} & names_in(self._tree.body) | names_in(self._changed)
+
+    @functools.cached_property
+    def _repeatable(self) -> list[ast.stmt]:
+        return repeatable_in(self._tree)
+
+    def _lacking(self, variables: _Namespace) -> list[ast.stmt]:
+        """What is to be run for a script's globals."""
+        chosen = [it for it in self._repeatable if it in self._changed and names_in([it]) & self._rebound]
+        wanted = self._names_read
+        while more := [
+            it for it in self._repeatable if it not in chosen and (wanted - variables.keys()) & names_in([it])
+        ]:
+            chosen += more
+            wanted = set().union(*map(_globals_in, more))
+        return sorted(chosen, key=self._tree.body.index)
+
+    def _run_each(self, statements: list[ast.stmt], variables: _Namespace) -> None:
+        for statement in statements:
+            with self._trying(f"line {statement.lineno}"):
+                self._run(statement, variables, variables)
+                if isinstance(statement, ast.FunctionDef) and not statement.decorator_list:
+                    variables[statement.name].__code__ = self._successor_of(variables[statement.name])
+
+    def _changed_classes(self, classes: list[type]) -> list[tuple[type, ast.ClassDef, ast.ClassDef]]:
+        return [
+            (cls, old, new)
+            for path, old, new in self._edited_classes
+            for cls in classes
+            if cls.__qualname__ == path and self._is_own(_globals_of(cls).get("__file__"))
+        ]
+
+    @functools.cached_property
+    def _edited_classes(self) -> list[tuple[str, ast.ClassDef, ast.ClassDef]]:
+        both = _classes_in(self._old_tree.body if self._old_tree else [], self._tree.body)
+        return [(path, old, new) for path, old, new in both if _changed(old.body, new.body)]
+
+    def _update_class(self, cls: type, old: ast.ClassDef, new: ast.ClassDef, *, is_stale: bool) -> None:
+        """The statements run in a class's body, for the sake of `super()` and of private names."""
+        known, present, variables = names_in(old.body), dict(vars(cls)), _globals_of(cls)
+        changed = _changed(old.body, new.body)
+        if not (due := [it for it in changed if names_in([it]) & known or names_in([it]) - present.keys()]):
+            return
+
+        def fill(_name: str, _bases: object, scope: _Namespace) -> type:
+            if cell := scope.pop("__classcell__", None):
+                cell.cell_contents = cls
+            for name, value in scope.items():
+                if present.get(name, present) is not value and name not in _OF_ANY_CLASS:
+                    setattr(cls, name, value)
+                    getattr(type(value), "__set_name__", lambda *_: None)(value, cls, name)
+            return cls
+
+        vars(fill)["__prepare__"] = lambda *_: {it: present[it] for it in present.keys() - _OF_ANY_CLASS}
+        body = copy.copy(new)
+        body.bases, body.decorator_list, body.body = [], [], due
+        body.keywords = [ast.keyword("metaclass", ast.Name("fill", ast.Load()))]
+        self._run(body, variables, {"fill": fill})
+        if is_stale and new.decorator_list and _variables_in(changed) and not self._on_omission:
+            self._leave_out(cls.__qualname__, "its decorator has used the former values")  # as a dataclass's defaults
+
+    def _update_defaults(self, function: FunctionType, former: CodeType) -> None:
+        """One that is written as it was keeps its value, which may have state."""
+        old, new = (
+            it.get((code.co_name, code.co_firstlineno))
+            for it, code in zip(self._signatures, (former, function.__code__), strict=True)
+        )
+        if not (old and new) or ast.dump(old) == ast.dump(new):
+            return
+        positional = reversed(former.co_varnames[: former.co_argcount])
+        values = dict(zip(positional, reversed(function.__defaults__ or ()), strict=False)) | (
+            function.__kwdefaults__ or {}
+        )
+        before = {name: ast.dump(it) for name, it in defaults_in(old).items()}
+        now = {
+            name: values[name]
+            if name in values and before.get(name) == ast.dump(it)
+            else eval(ast.unparse(it), function.__globals__)
+            for name, it in defaults_in(new).items()
+        }
+        function.__kwdefaults__ = {it.arg: now.pop(it.arg) for it in new.kwonlyargs if it.arg in now} or None
+        function.__defaults__ = tuple(now.values()) or None
+
+    def _run(self, statement: ast.stmt, variables: _Namespace, scope: _Namespace) -> None:
+        futures = [it for it in self._tree.body if isinstance(it, ast.ImportFrom) and it.module == "__future__"]
+        tree = ast.fix_missing_locations(ast.Module([*futures, statement], []))
+        exec(compile(tree, self.file, "exec", dont_inherit=True), variables, scope)
 
     @contextlib.contextmanager
     def _trying(self, what: str) -> Iterator[None]:
@@ -101,7 +264,28 @@ class EditedFile:
 
     def _leave_out(self, what: str, why: str) -> None:
         say = self._on_omission or _say
-        say(f"the edit of {self._file} is left out of {what}, whose lines may be shown wrongly: {why}")
+        say(f"the edit of {self.file} is left out of {what}, whose lines may be shown wrongly: {why}")
+
+
+def parsed(source: bytes, file: str = "") -> ast.Module:
+    """Each of its own imports has one name."""
+    tree, body = ast.parse(source, file), []
+    for statement in tree.body:
+        for alias in statement.names if isinstance(statement, _IMPORTS) else [None]:
+            body.append(part := copy.copy(statement))
+            vars(part).update({"names": [alias]} if alias else {})
+    tree.body = body
+    return tree
+
+
+def defaults_in(arguments: ast.arguments) -> dict[str, ast.expr]:
+    positional = [*arguments.posonlyargs, *arguments.args]
+    pairs = [*zip(positional[len(positional) - len(arguments.defaults) :], arguments.defaults, strict=True)]
+    return {name.arg: it for name, it in [*pairs, *zip(arguments.kwonlyargs, arguments.kw_defaults, strict=True)] if it}
+
+
+def is_constant(value: ast.expr) -> bool:
+    return all(isinstance(it, _CONSTANT_PARTS) for it in ast.walk(value))
 
 
 def repeatable_in(script: ast.Module) -> list[ast.stmt]:
@@ -109,7 +293,7 @@ def repeatable_in(script: ast.Module) -> list[ast.stmt]:
 
     def is_plain(node: ast.stmt) -> bool:
         if isinstance(node, ast.Assign | ast.AnnAssign | ast.Expr) and node.value:
-            return all(isinstance(it, _CONSTANT_PARTS) for it in ast.walk(node.value))
+            return is_constant(node.value)
         is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and not node.decorator_list
         return is_function or isinstance(node, ast.Import | ast.ImportFrom)
 
@@ -118,26 +302,15 @@ def repeatable_in(script: ast.Module) -> list[ast.stmt]:
     return [it for it in script.body if is_plain(it) and rebound.isdisjoint(names_in([it]))]
 
 
-def _lacking(old: ast.Module, new: ast.Module, variables: _Namespace) -> list[ast.stmt]:
-    """What is to be run for one copy of a script's globals, which has only those that its functions had named."""
-    repeatable, former = repeatable_in(new), set(map(ast.dump, old.body))
-    chosen = [it for it in _changed(old.body, new.body) if it in repeatable]
-    users: list[ast.stmt] = [it for it in new.body if isinstance(it, _DEFINITIONS) and ast.dump(it) not in former]
-    while users:
-        wanted = set().union(*map(names_read_in, users)) - variables.keys()
-        users = [it for it in repeatable if it not in chosen and wanted & names_in([it])]
-        chosen += users
-    return sorted(chosen, key=lambda it: it.lineno)
-
-
-def changed_variables(old: ast.Module, new: ast.Module) -> set[str]:
-    """Those that it had, and that have other values now."""
-    before, now = ([it for it in _variables_in(tree.body) if not isinstance(it, _IMPORTS)] for tree in (old, new))
-    return names_in(_changed(before, now)) & names_in(before)
+def _globals_in(statement: ast.stmt) -> set[str]:
+    """Those that its functions read as they run."""
+    code = compile(ast.Module([statement], []), "", "exec", dont_inherit=True)
+    uses = (it for inner in codes_in(code) for it in dis.get_instructions(inner))
+    return {it.argval for it in uses if it.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
 
 
 def parses(source: bytes) -> bool:
-    return bool(source) and any(_variables_of({"": (source, source)}))
+    return any(_variables_of({"": (source, source)}))
 
 
 def report_derived(versions: dict[str, tuple[bytes, bytes]]) -> None:
@@ -186,45 +359,8 @@ def _say(text: str) -> None:
     os.write(2, f"upwell: {text}\n".encode(errors="replace"))
 
 
-def codes_in(code: CodeType) -> Iterator[CodeType]:
-    for inner in (it for it in code.co_consts if type(it) is CodeType):
-        yield inner
-        yield from codes_in(inner)
-
-
-def _successor(code: CodeType, old: list[CodeType], new: list[CodeType]) -> CodeType:
-    """Namesakes, such as lambdas, go by their order, or else by their lines."""
-    old, new = ([it for it in codes if name_of(it) == name_of(code)] for codes in (old, new))
-    if len(old) == len(new) and code in old:
-        return new[old.index(code)]
-    if len(new) != 1:
-        new = [it for it in new if it == code] or [it for it in new if it.co_firstlineno == code.co_firstlineno]
-    if len(new) != 1:
-        raise LookupError("the file has no one function of that name")
-    return new[0]
-
-
-def name_of(code: CodeType) -> str:
-    return getattr(code, "co_qualname", code.co_name)  # Python 3.10 lacks that.
-
-
-def _node_of(code: CodeType, tree: ast.Module) -> ast.arguments | None:
-    for node in ast.walk(tree):
-        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
-            first_line = min(it.lineno for it in (node, *node.decorator_list))
-            if (node.name, first_line) == (code.co_name, code.co_firstlineno):
-                return node.args
-    return None
-
-
-def _update_defaults(function: FunctionType, old: ast.arguments | None, new: ast.arguments | None) -> None:
-    def value_of(node: ast.expr) -> Any:
-        return eval(ast.unparse(node), function.__globals__)
-
-    if old and new and ast.dump(old) != ast.dump(new):
-        function.__defaults__ = tuple(map(value_of, new.defaults)) or None
-        keywords = zip(new.kwonlyargs, new.kw_defaults, strict=True)
-        function.__kwdefaults__ = {name.arg: value_of(node) for name, node in keywords if node} or None
+def _name_of(function: FunctionType) -> str:
+    return getattr(function.__code__, "co_qualname", function.__qualname__)  # Python 3.10 lacks that.
 
 
 def _changed(old: list[ast.stmt], new: list[ast.stmt]) -> list[ast.stmt]:
@@ -264,6 +400,8 @@ def _classes_in(old: list[ast.stmt], new: list[ast.stmt]) -> Iterator[tuple[str,
             yield f"{node.name}.{path}", both[0], both[1]
 
 
-def _globals_of(cls: type) -> _Namespace | None:
-    methods = (it for it in vars(cls).values() if type(it) is FunctionType and it.__module__ == cls.__module__)
-    return next((it.__globals__ for it in methods), None)
+def _globals_of(cls: type) -> _Namespace:
+    """Its methods' are a copy if it has come by value."""
+    methods = (it for it in vars(cls).values() if type(it) is FunctionType)
+    own = (it.__globals__ for it in methods if it.__globals__.get("__name__") == cls.__module__)
+    return next(own, None) or getattr(sys.modules.get(cls.__module__), "__dict__", {})

@@ -68,7 +68,8 @@ def _apply(
         if file in recorded or file in copies or _is_edited_script(file):
             before, source = copies.get(file) or (recorded.get(file), importer.read(file))
             if source is not None and source != before:
-                EditedFile(file, before, source).apply(functions, classes, is_loaded=is_restored)
+                edited = EditedFile(file, before, source)
+                edited.apply(functions, classes, edited.loaded_module() if is_restored else None)
     report_derived({file: (before, importer.read(file) or before) for file, before in recorded.items()} | copies)
 
 

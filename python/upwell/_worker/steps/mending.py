@@ -6,25 +6,24 @@ edit where the first run did.
 
 from __future__ import annotations
 
-import gc
 import os
 import sys
 import threading
 import time
 import traceback
-import zlib
 from functools import partial
-from types import FrameType, FunctionType
+from types import CodeType, FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._core import errors, pauses
-from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
+from upwell._core.pauses import Answer, Notes, Place, Plan
 from upwell._core.process import Attachment, process, thread
-from upwell._core.recording import exempted, recall, record, replayed, site_of, unrecorded
-from upwell._core.sources import importer, ownership
-from upwell._native import Recorder, TaskContext
+from upwell._core.recording import exempted, recall, replayed, site_of, unrecorded
+from upwell._core.sources import ownership
+from upwell._native import ObjectRef, Recorder, Session, TaskContext
+from upwell._worker.replay import contents
 from upwell._worker.replay.spawning import pinned
-from upwell._worker.steps.edited_file import EditedFile
+from upwell._worker.steps.taken_edits import TakenEdits
 from upwell.exceptions import GetTimeoutError, RayTaskError
 
 if TYPE_CHECKING:
@@ -37,14 +36,13 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _FRESH_FOR_S = 2.0
-"""A process asks for news no more often than this. So a step that is resumed with edits waits as long for the rest."""
-_POLL_S = 0.5
+"""A process asks for news no more often than this. So the first to hear of an edit waits as long for the rest."""
+_POLL_S, _LOOK_S = 0.5, 0.1
 _MAX_WHY_CHARS = 300
 _ENGINE = os.path.dirname(os.path.dirname(pauses.__file__)) + os.sep
-_RUNNING = "<module>", "_upwell_rest", "_upwell_cells"
-"""Python makes a function of a script in order to run it, and `_commands/reentry` makes these of a running function."""
 _HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
-_PAUSED_AT, _WAS_PAUSED = site_of("paused at"), site_of("was paused")
+_PAUSED_AT, _WAS_PAUSED, _WAS_MENDED = site_of("paused at"), site_of("was paused"), site_of("was mended")
+_RUNS_FILE, _AFTER_FAILURE = site_of("runs the file"), site_of("answers since a failure")
 
 
 class Mender:
@@ -61,17 +59,43 @@ class Mender:
         self._heeder: int | None = None
         self._plan: Plan | None = None
         self._let_through: Exception | None = None
-        self._sources: dict[str, bytes] = {}
-        """Of the edited files, by each path that they have here."""
+        self._edits = TakenEdits(self._the_plan, self._warn)
         self._waiters: set[tuple[str, str]] = set()
-        self._unmended: list[Any] = []
-        """Functions and classes that have come by value since this process last took an edit."""
+        self._holders: set[tuple[str, str]] = set()
+        self._globals = 0
+        """How many the script was last said to have."""
+        self._begun: Run | None = None
+        """It has taken its edits ahead of `begin`."""
+        self._running_file = threading.Lock()
+        self._files_run: set[int] = set()
+        """By the numbers of their answers."""
 
-    def note_definitions(self, definitions: list[Any]) -> None:
-        if self.heeded:
-            self._unmended += definitions
+    def mend_arrivals(self, definitions: list[Any]) -> None:
+        """They have come by value, from a process that may have had fewer edits."""
+        self._edits.mend(definitions)
+
+    def note_holder(self, kind: str, name: str = "") -> None:
+        if (kind, name) not in self._holders:
+            self._holders.add((kind, name))
+            exempted(unrecorded()(self._notes.note_holder))(kind, name)
+
+    def begin_loading(self, heeded: int) -> None:
+        """Code may name what an edit has added, and so may an actor's pickle, which had `heeded` so many answers."""
+        if run := thread.run:
+            self.begin(run)
+            self._begun = run
+        else:
+            self._heed(heeded)
+
+    def resuming(self, run: Run, rest: Callable[[], T], method: Callable[..., T]) -> Callable[..., T]:
+        """For a call that goes on from a savepoint in a pickle. After a pause it begins again, as any does."""
+        self._begun, rests = run, [rest]
+        return lambda *args, **keywords: rests.pop()() if rests else perform(method, args, keywords)
 
     def begin(self, run: Run) -> None:
+        if self._begun is run:
+            self._begun = None
+            return
         if run.deterministic and run.kind != "task":
             if not run.finished and self._latest():
                 self._warn("An actor that is declared deterministic takes no edits, since it records nothing.")
@@ -81,14 +105,11 @@ class Mender:
         elif past := recall(_HEEDED) if Recorder.is_recording() else None:
             count = past[0]
         elif run.finished or (Recorder.is_recording() and Recorder.is_replaying()):
-            count = 0
-        elif (count := self._latest()) and Recorder.is_recording():
-            record(_HEEDED, count)
+            count = 0  # Format 38 did not record that.
+        else:
+            count = replayed(_HEEDED, self._latest)
         if run.kind == "task" and count < self.heeded:
             self._give_up_worker()
-        definitions, self._unmended = self._unmended, []
-        for answer in self._answers[: self.heeded] if definitions else ():
-            self._apply(answer.edits, definitions, is_loaded=False)
         self._heed(count)
 
     def holds(self, run: Run, label: str, error: BaseException, began_with: int) -> bool:
@@ -96,7 +117,11 @@ class Mender:
         if run.is_rerun or (run.deterministic and run.kind != "task") or not isinstance(error, Exception):
             return False
         # Another step's has had its own pause.
-        if isinstance(error, RayTaskError) or not any(_is_users(frame) for frame in _frames_of(error)):
+        frames = [it for it in _frames_of(error) if not it.f_code.co_filename.startswith(_ENGINE)]
+        if isinstance(error, RayTaskError) or not any(map(_is_users, frames)):
+            return False
+        # Ray's libraries bring errors over from threads that have ended, and have their own answers to them.
+        if frames[0].f_globals.get("__name__", "").startswith("ray."):
             return False
         return not self._is_handled(label, error) and self._pause(errors.full_name(label), error, began_with)
 
@@ -106,7 +131,10 @@ class Mender:
         return error is not self._let_through and self._pause(pauses.SCRIPT, error, self.heeded, place, assign)
 
     def edited_source(self, file: str) -> bytes | None:
-        return self._sources.get(file)
+        return self._edits.sources.get(file)
+
+    def has_replaced(self, code: CodeType) -> bool:
+        return self._edits.has_replaced(code)
 
     def _pause(
         self, who: str, error: Exception, began_with: int, place: Place | None = None, assign: _Assign | None = None
@@ -114,18 +142,33 @@ class Mender:
         if thread.run and thread.run.deterministic:
             TaskContext(self._session).report_unrepeatable()
         count = replayed(_PAUSED_AT, self._count_answers)  # So a replay takes an answer that has come meanwhile.
-        if (latest := self._last_with_edits(count)) > began_with and who != pauses.SCRIPT:
+        is_behind = (latest := self._last_with_edits(count)) > began_with and who != pauses.SCRIPT
+        if is_behind and replayed(_WAS_MENDED, partial(self._was_mended, _kind_of(who, error), began_with, latest)):
             self._heed(latest)
             return True
         while count := replayed(_ANSWERED, partial(self._await_answer, count, who, error, place)):
             self._heed(self._last_with_edits(count))
             verb, _, code = self._answers[count - 1]
             if code:
-                _run_beside(error, *code, assign)
+                self._run_once(count, partial(_run_beside, error, *code, assign))
             elif verb == "raise" or who != pauses.SCRIPT or place:
                 self._let_through = error if verb == "raise" and place else None
                 return verb == "retry"
         return False
+
+    @exempted
+    def _was_mended(self, error: int, began_with: int, latest: int) -> bool:
+        """Whether an edit that this step lacked was the answer to that very error."""
+        with unrecorded():
+            earlier = (it for it in range(began_with, latest) if self._answers[it].edits)
+            return any(self._notes.has_paused_at(it, error) for it in earlier)
+
+    def _run_once(self, number: int, run_file: Callable[[], None]) -> None:
+        """For each actor, however many of its calls have paused. The others wait for it."""
+        with self._running_file:
+            if replayed(_RUNS_FILE, lambda: not (process.actor and number in self._files_run)):
+                self._files_run.add(number)
+                run_file()
 
     def _count_answers(self) -> int:
         self._latest(is_forced=True)
@@ -141,25 +184,27 @@ class Mender:
         if who == pauses.SCRIPT and not place:  # It has printed its traceback.
             told, way = "", "--run FILE` runs a file with its variables"
         text = f"paused: {why}\n{told}Its actors are alive. `upwell resume {self._the_plan().job} {way}."
-        lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_tb(error.__traceback__)]
-        key = f"paused:{count}:{site_of(who, type(error).__name__, lines)}"
-        return self._sleep(count, why, key, text.encode(errors="replace").decode(), place)
+        step = thread.run.id.hex() if thread.run and who != pauses.SCRIPT else pauses.SCRIPT
+        return self._sleep(count, why, step, _kind_of(who, error), text.encode(errors="replace").decode(), place)
 
     @exempted
-    def _sleep(self, count: int, why: str, key: str, text: str, place: Place | None) -> int:
+    def _sleep(self, count: int, why: str, step: str, error: int, text: str, place: Place | None) -> int:
         with unrecorded():
             if self._notes.has_ended():
                 return 0
             if place:
                 self._notes.place(count, place)
-            self._session.warn_once(self._driver, key, text)
-            self._notes.pause(count, why)
-            while not self._hear(count + 1):
-                if self._notes.has_ended():
-                    return 0
-                time.sleep(_POLL_S)
-            if self._answers[count].edits:
-                time.sleep(_FRESH_FOR_S)
+            self._session.warn_once(self._driver, f"paused:{count}:{error}", text)
+            self._notes.pause(count, why, step, error)
+            try:
+                while not self._hear(count + 1):
+                    if self._notes.has_ended():
+                        return 0
+                    time.sleep(_POLL_S)
+            except KeyboardInterrupt:
+                if TaskContext(self._session).is_cancelled():
+                    self._notes.leave(count, step)
+                raise
         return count + 1
 
     def wait(self, get: Callable[[], T], timeout: float | None = None) -> T:
@@ -168,12 +213,23 @@ class Mender:
         try:
             if process.is_script:
                 self._note_waiters()
-            result = self._outlast_pauses(get) if timeout and run and not run.deterministic else get()
-            if run and not run.deterministic:
-                self._heed(replayed(_AFTER_WAIT, self._latest))
+            if not run or run.deterministic:
+                return get()
+            result = self._read(partial(self._outlast_pauses, get) if timeout else get)
+            self._heed(replayed(_AFTER_WAIT, self._latest))
             return result
         finally:
             thread.is_in_mender = False
+
+    def _read(self, get: Callable[[], T]) -> T:
+        """A value may name a class or a module that an edit has added."""
+        try:
+            return get()
+        except (AttributeError, ImportError) as error:
+            if isinstance(error, RayTaskError) or (count := replayed(_AFTER_FAILURE, self._latest)) <= self.heeded:
+                raise
+        self._heed(count)
+        return get()
 
     def _outlast_pauses(self, get: Callable[[], T]) -> T:
         """A timeout during which the job has been paused begins again."""
@@ -188,7 +244,7 @@ class Mender:
     @exempted
     def _was_paused(self, answers: int) -> bool:
         with unrecorded():
-            is_paused = bool(self._notes.pauses(answers)) and not self._notes.has_ended()
+            is_paused = bool(waiting_steps(self._notes, self._session, answers)) and not self._notes.has_ended()
         self._latest(is_forced=is_paused)
         return is_paused
 
@@ -206,6 +262,9 @@ class Mender:
                 self._waiters.add(place)
                 if _is_users(frame):
                     exempted(unrecorded()(self._notes.note_waiter))(*place)
+        if len(names := vars(sys.modules["__main__"])) > self._globals:
+            self._globals = len(names)
+            exempted(unrecorded()(self._notes.note_bound))(list(map(str, names)))
 
     @exempted
     def _latest(self, *, is_forced: bool = False) -> int:
@@ -215,6 +274,8 @@ class Mender:
                 while self._hear(len(self._answers) + 1):
                     pass
                 self._asked_at_s = asked_at_s
+                if process.is_script:
+                    waiting_steps(self._notes, self._session, len(self._answers))
         return self._last_with_edits(len(self._answers))
 
     def _last_with_edits(self, count: int) -> int:
@@ -228,6 +289,9 @@ class Mender:
             with unrecorded():
                 if not (answer := self._notes.answer(known + 1)):
                     return False
+                if answer.edits and not self._notes.is_settled(known + 1):
+                    time.sleep(_FRESH_FOR_S)
+                    self._notes.is_settled(known + 1, settles=True)
             self._answers[known : known + 1] = [answer]  # Another thread may have been quicker.
         return True
 
@@ -256,43 +320,37 @@ class Mender:
             try:
                 self._hear(count)
                 for answer in (it for it in self._answers[self.heeded : count] if it.edits):
-                    gc.unfreeze()
-                    definitions = [it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)]
-                    self._apply(answer.edits, definitions, is_loaded=True)
+                    self._edits.take(answer.edits)
             finally:
                 self.heeded, self._heeder = max(count, self.heeded), None
 
-    def _apply(self, edits: dict[str, Edit], definitions: list[Any], *, is_loaded: bool) -> None:
-        by_file: dict[str, list[FunctionType]] = {}
-        for function in (it for it in definitions if type(it) is FunctionType and it.__name__ not in _RUNNING):
-            by_file.setdefault(function.__code__.co_filename, []).append(function)
-        copies = {ownership.unpacked_folder(it) for it in (*by_file, *(f"{it}/" for it in sys.path))} - {None}
-        here = {path: edit for file, edit in edits.items() for path in self._paths_of(file, copies)}
-        if is_loaded:
-            self._keep_for_imports({path: edit.source for path, edit in here.items()})
-        classes = [it for it in definitions if issubclass(type(it), type)]
-        for path, (before, source) in sorted(here.items()):
-            if before and (is_loaded or path in by_file):
-                edited = EditedFile(path, before, source, on_omission=self._warn if is_loaded else lambda _: None)
-                edited.apply(by_file.get(path, []), classes, is_loaded=is_loaded)
-
-    def _paths_of(self, file: str, copies: set[Any]) -> set[str]:
-        """A copy does not say which folder it was made of, but a name is hardly in two."""
-        insides = [os.path.relpath(file, it) for it in self._the_plan().folders if file.startswith(f"{it}/")]
-        return {file, *(os.path.join(copy, inside) for copy in copies for inside in insides)}
-
-    def _keep_for_imports(self, sources: dict[str, bytes]) -> None:
-        if not self._sources:
-            earlier = importer.choose
-            importer.choose = lambda name, file, how: self._sources.get(file, earlier and earlier(name, file, how))
-        self._sources |= sources
-        packed = {path: zlib.compress(source, 1) for path, source in sources.items()}
-        importer.add(importer.Layer(packed, {}, set(), {}))
-        importer.kept.files.update(packed)
-        importer.loaded.update({path: source for path, source in sources.items() if path in importer.loaded})
-
     def _warn(self, text: str) -> None:
         self._session.warn_once(self._driver, f"omitted:{self.heeded}:{site_of(text)}", text)
+
+
+def perform(method: Callable[..., T], args: Any, keywords: Any) -> T:
+    """A savepoint knows a method's caller by this name."""
+    return method(*args, **keywords)
+
+
+def waiting_steps(notes: Notes, session: Session, answers: int) -> dict[str, str]:
+    """As `Notes.pauses`. One that was killed could not say that it has left, so this says so of each with a result."""
+
+    def ended() -> list[str]:
+        refs = {ObjectRef._from_any_hex(step): step for step in steps}
+        return [refs[it] for it in session.wait(list(refs), len(refs), _LOOK_S)[0]]
+
+    waiting = notes.pauses(answers)
+    steps = [it for it in waiting if not it.startswith(pauses.SCRIPT)]
+    for step in (contents.apart(ended) if process.is_worker else ended()) if steps else ():
+        notes.leave(answers, step)
+        del waiting[step]
+    return waiting
+
+
+def _kind_of(who: str, error: Exception) -> int:
+    lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_tb(error.__traceback__)]
+    return site_of(who, type(error).__name__, lines)
 
 
 def _frames_of(error: BaseException) -> list[FrameType]:

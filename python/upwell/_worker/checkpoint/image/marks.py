@@ -7,7 +7,7 @@ from collections.abc import Callable
 from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core.process import attached, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
 from upwell._native import Capturer, ObjectRef
 from upwell._worker.checkpoint.image.pace import chosen_interval_s
@@ -23,8 +23,8 @@ _LEAST_INTERVAL_S = 2.0
 _RETRY_S = 10.0
 _QUIET_DROPS = 4
 _SHARE = 0.025
-_CALLERS = "_run", "call"
-"""What calls a method for the first time, and after a restore."""
+_CALLERS = "_run", "perform", "call"
+"""What calls a method for the first time, in a job that may pause, and after a restore."""
 _HOOKS = "__upwell_save__", "__getstate__", "__reduce__", "__reduce_ex__"
 _WITHOUT_PARTS = bool, int, float, complex, str, bytes, range, type(None), ObjectRef, ActorHandle
 
@@ -113,6 +113,8 @@ def _frames_from(top: FrameType, run: Run, instance: Any) -> list[Frame]:
         stack.append(caller)
     if stack[-1].f_code is not method.__code__ or not caller or caller.f_code.co_name not in _CALLERS:
         raise NotAtRestError("it was reached from outside the method")
+    if process.mender and any(process.mender.has_replaced(it.f_code) for it in stack):
+        raise NotAtRestError("its file has been edited since the call began")
     try:
         saved = [Frame.of(frame) for frame in reversed(stack)]
     except NotAtRestError:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import pickle
 from typing import Any
 
 from upwell._core import classes
@@ -38,6 +39,11 @@ def revive(cls: Any, state: Any) -> Any:
 
 def code_of(checkpoint: Any) -> ObjectRef[Any]:
     return adopt(bytes(checkpoint[2][0]))
+
+
+def heeded_by(checkpoint: Any) -> int:
+    """How many of its job's answers the actor had taken. Formats up to 38 do not say."""
+    return next(iter(pickle.loads(checkpoint[2][2])[5:]), 0)  # type: ignore[no-any-return]
 
 
 def gpus_of(checkpoint: Any) -> bytes:

@@ -183,7 +183,8 @@ class Checkpointer:
         self._met = met_sets, pickler.outside
         groundwork, hashing = tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)
         files = own_files.save()  # Not until now, since pickling an open file flushes it.
-        preface = pickle.dumps((groundwork, hashing, self._dependencies.findings(), files, numbers))
+        heeded = process.mender.heeded if process.mender else 0
+        preface = pickle.dumps((groundwork, hashing, self._dependencies.findings(), files, numbers, heeded))
         archives = [package.archive for package in environments.uploaded.copy().values()]
         refs = [self._code, *refs, *archives, *own_files.refs()]
         return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], refs

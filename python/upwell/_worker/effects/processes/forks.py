@@ -19,7 +19,7 @@ import sys
 import weakref
 from typing import Any
 
-from upwell._core import child_notes
+from upwell._core import child_notes, pauses
 from upwell._core.process import process
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import InputLog, Nondeterminism, Recorder, memory_file
@@ -115,6 +115,8 @@ def _adapt_processes(module: Any) -> None:
 
     def start(self: Any) -> None:
         child_changes.note_start()
+        if process.mender and process.is_worker:
+            process.mender.note_holder(pauses.CHILD)
         if made.on_delegation:
             made.on_delegation()
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)

@@ -1,0 +1,337 @@
+"""Follows an edited function or variable back through all that may use it, to what would keep the old one."""
+
+from __future__ import annotations
+
+import ast
+import builtins
+import enum
+import functools
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from upwell._commands.edits.sources import (
+    Definition,
+    File,
+    Function,
+    Scope,
+    Sources,
+    ancestors_of,
+    is_remote_code,
+    names_of,
+    parent_of,
+    root_of,
+    scopes_of,
+)
+from upwell._commands.handled_errors import is_remote, name_of
+from upwell._commands.reentry import places
+from upwell._core import pauses
+
+CONSTRUCTORS = "__init__", "__new__", "__post_init__", "__init_subclass__", "__set_name__"
+_PROPERTIES = "property", "setter", "getter", "deleter"
+_TRANSPARENT = {*_PROPERTIES, "staticmethod", "classmethod", "abstractmethod", "override", "final", "wraps", "partial"}
+_TRANSPARENT |= {"contextmanager", "asynccontextmanager", "remote", "method", "unrecorded"}
+_TRANSPARENT |= {"no_grad", "enable_grad", "inference_mode", "autocast", "main", "command", "option", "argument"}
+"""Wrappers that call their function each time. The last four are those of Hydra and Click."""
+_CACHES, _THREADS = ("cache", "lru_cache", "cached_property"), ("Thread", "Timer", "start_new_thread")
+_TRACERS = r"\b(jit|pmap|torch\.compile|tf\.function)\b"
+_TRACED_METHODS = "forward", "__call__", "setup", "call"
+_COMMANDS = r"""sys\.executable|["']python[\d.]*[ "']"""
+_SUBMITTING = "remote", "remote_many", "options", "put"
+_CARRIERS = (
+    ast.Subscript | ast.List | ast.Tuple | ast.Set | ast.Dict | ast.IfExp | ast.BoolOp | ast.Starred | ast.keyword
+)
+_CARRIERS |= ast.ListComp | ast.DictComp | ast.GeneratorExp | ast.NamedExpr
+_COMMAND = "a Python command that the job runs"
+
+
+class Kind(enum.Enum):
+    FUNCTION = enum.auto()
+    VALUE = enum.auto()
+    """To read it is to use it, as with a variable or a property."""
+    ALIAS = enum.auto()
+    FACTORY = enum.auto()
+    """It returns such a function."""
+
+
+class Name(NamedTuple):
+    word: str
+    file: File
+    scope: Scope | None
+    """That binds it. None is for an attribute of any object."""
+    kind: Kind
+    definition: Function | None = None
+
+    @staticmethod
+    def of(file: File, node: Function, kind: Kind = Kind.FUNCTION) -> Name:
+        is_property = any(name_of(it) in _PROPERTIES for it in node.decorator_list)
+        return Name(node.name, file, scopes_of(node)[0], Kind.VALUE if is_property else kind, node)
+
+
+class Progress(NamedTuple):
+    """How far the job has come."""
+
+    running: frozenset[tuple[str, str]] = frozenset()
+    """The file and the qualified name of each function that may be on the script's stack."""
+    bound: frozenset[str] | None = None
+    """The script's globals, if they are known."""
+    holders: frozenset[tuple[str, str]] = frozenset()
+    """As `Notes.holders` has them."""
+    place: pauses.Place | None = None
+    """With the path that the submitter had."""
+
+    def has_raised_in(self, file: File, scope: Scope) -> bool:
+        names = () if isinstance(scope, ast.Module) else names_of(scope)
+        return bool(self.place and (self.place.file, self.place.names) == (file.path, names))
+
+    def is_running(self, file: File, node: Definition) -> bool:
+        names = {name.replace(".<locals>", "") for path, name in self.running if path == file.path}
+        # Python 3.10 knows only the last part.
+        return self.has_raised_in(file, node) or not names.isdisjoint((".".join(names_of(node)), node.name))
+
+
+class _Use(NamedTuple):
+    file: File
+    node: ast.AST
+    """The expression whose value is the function, or the one that reads the variable."""
+    runs: bool = False
+    taker: ast.Call | None = None
+    """It is given to this."""
+    is_submitted: bool = False
+    others: tuple[Name, ...] = ()
+    """By which it is known from here on."""
+
+
+class Uses:
+    def __init__(self, sources: Sources, progress: Progress) -> None:
+        self._sources, self._progress = sources, progress
+
+    def obstacle_to(self, name: Name) -> str | None:
+        """Why some part of the job would go on as before an edit of this."""
+        return next(self._keepers_of(name), None) or next(self._holders_of(name), None)
+
+    def is_transparent(self, file: File, decorator: ast.expr) -> bool:
+        if isinstance(decorator, ast.Call) and name_of(decorator) == "partial" and decorator.args:
+            return self.is_transparent(file, decorator.args[0])
+        word, callee = name_of(decorator), decorator.func if isinstance(decorator, ast.Call) else decorator
+        own = [it for it in self._sources.nodes_named(word, file.path) if isinstance(it[1], Definition)]
+        if word in _TRANSPARENT and (word != "main" or file.library_of(callee)):
+            return True
+        return bool(own) and not file.library_of(callee) and all(_keeps_nothing(*it) for it in own)
+
+    def _keepers_of(self, edited: Name) -> Iterator[str]:
+        """Of its results, of a trace of it, or of a run of it that does not end."""
+        for name, uses in self._spread(edited, follows_submissions=False):
+            it = "it" if name == edited else f"it is used by {name.word}, which"
+            if (node := name.definition) and name.kind is not Kind.FACTORY:
+                if node.name in CONSTRUCTORS and not self._progress.has_raised_in(name.file, node):
+                    yield f"{it} has run already. Give living instances an attribute by their class, or by --run"
+                for decorator in (each for each in node.decorator_list if not self.is_transparent(name.file, each)):
+                    yield f"{it} has @{ast.unparse(decorator)}, and that may keep a trace or a result"
+                if node.name in _TRACED_METHODS and isinstance(name.scope, ast.ClassDef) and self._traces:
+                    yield f"{it} may have been traced"
+            for use in uses:
+                at, is_edited = use.file.at(use.node), name == edited
+                if use.taker and self._may_keep(use.file, use.taker, is_direct=is_edited):
+                    yield f"{it} is given to {ast.unparse(use.taker.func)} at {at}, and that may keep the old one"
+                elif use.runs and self._has_run_for_good(use, is_value=is_edited and not name.definition):
+                    yield f"{it} has been used at {at}, which is not run again"
+                elif is_edited and node and _yields(node) and not self._ends_with_its_step(use):
+                    yield f"the generator that it makes at {at} may be under way"
+
+    def _holders_of(self, edited: Name) -> Iterator[str]:
+        """The processes that take no edits. Any object or function may have been passed to one."""
+        for kind, holder in self._holders:
+            for name, uses in self._spread(edited, follows_submissions=kind not in (pauses.CHILD, _COMMAND)):
+                if name.definition and self._progress.is_running(name.file, name.definition):
+                    continue
+                is_remote_only = name.definition is not None and is_remote_code(name.definition)
+                is_method = isinstance(name.scope, ast.ClassDef)
+                is_passed = any(it.others or (it.taker and not _is_builtin(it.taker)) for it in uses)
+                is_importable = kind == _COMMAND and name.file.path != self._sources.script and not is_remote_only
+                is_its_own = getattr(name.scope, "name", None) == holder
+                if is_its_own or is_passed or is_importable or (is_method and not is_remote(name.scope)):
+                    yield f"{f'{kind} {holder}'.strip()} may use it, and takes no edits"
+
+    @functools.cached_property
+    def _holders(self) -> list[tuple[str, str]]:
+        runners = set(self._sources.matching(r"subprocess|os\.(system|popen|exec|spawn)"))
+        commands = [(_COMMAND, "")] * bool(runners & set(self._sources.matching(_COMMANDS)))
+        return sorted(
+            {*self._progress.holders, *commands, *((pauses.CHILD, "") for _ in self._sources.matching(r"\bfork\("))}
+        )
+
+    @functools.cached_property
+    def _traces(self) -> bool:
+        return any(self._sources.matching(_TRACERS))
+
+    def _may_keep(self, file: File, taker: ast.Call, *, is_direct: bool) -> bool:
+        word = name_of(taker)
+        if word in _CACHES or (word in _THREADS and is_direct):
+            return True
+        is_known = file.library_of(taker.func) or _is_builtin(taker)
+        return word not in _TRANSPARENT and (file.is_foreign(taker.func) or (self._traces and not is_known))
+
+    def _has_run_for_good(self, use: _Use, *, is_value: bool) -> bool:
+        """At an import, or in the script ahead of where it is."""
+        scopes, ancestors = scopes_of(use.node), [it for it, _ in ancestors_of(use.node)]
+        function = next((it for it in scopes if isinstance(it, Function)), None)
+        if function is None and use.file.path != self._sources.script:
+            return not any(isinstance(it, ast.If) and "__main__" in ast.unparse(it.test) for it in ancestors)
+        if function and not (is_value and self._progress.is_running(use.file, function)):
+            return False
+        scope = function or use.file.tree
+        way = [(it, child) for it, child in ancestors_of(use.node) if it in ancestors[: ancestors.index(scope)]]
+        if any(isinstance(it, ast.While) or (isinstance(it, ast.For) and child in it.body) for it, child in way):
+            return False
+        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._line_of_place():
+            return False
+        if is_value or any(isinstance(it, Definition | ast.ImportFrom) for it, _ in way):
+            return True
+        statement = next(it for it in ancestors if isinstance(it, ast.stmt))
+        stored = {it.id for it in ast.walk(statement) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
+        bound = self._progress.bound
+        return isinstance(statement, ast.Assign | ast.AnnAssign) and (bound is None or not bound.isdisjoint(stored))
+
+    def _line_of_place(self) -> int:
+        place = self._progress.place
+        assert place is not None
+        return places.block_at(places.scope_of(places.parse(place.source), place.names), place.path)[0].lineno
+
+    def _ends_with_its_step(self, use: _Use) -> bool:
+        """Of a generator."""
+        if use.is_submitted:
+            return True
+        call = parent_of(use.node)
+        while isinstance(reader := parent_of(call), ast.Call) and name_of(reader) in ("enumerate", "zip"):
+            call = reader
+        is_drained = isinstance(reader, ast.Call) and name_of(reader) in ("list", "sum", "tuple", "dict", "sorted")
+        if not use.runs or not (is_drained or isinstance(reader, ast.For | ast.comprehension | ast.withitem)):
+            return False
+        scope = scopes_of(call)[0]
+        is_in_step = isinstance(scope, Function) and not (_yields(scope) or self._progress.is_running(use.file, scope))
+        return is_drained or is_in_step
+
+    def _spread(self, edited: Name, *, follows_submissions: bool) -> Iterator[tuple[Name, list[_Use]]]:
+        """It, and all that uses it. What the script is in the middle of has yet to give a result."""
+        found, seen = [edited], {edited}
+        for name in found:
+            is_running = name.definition and self._progress.is_running(name.file, name.definition)
+            uses = [] if is_running else list(self._uses_of(name))
+            yield name, uses
+            for use in uses:
+                user = next((it for it in scopes_of(use.node) if isinstance(it, Function)), None)
+                is_used = use.runs or (use.is_submitted and follows_submissions)
+                more = [*use.others, *([Name.of(use.file, user)] if user and is_used else [])]
+                found += [it for it in dict.fromkeys(more) if it not in seen]
+                seen.update(more)
+
+    def _uses_of(self, name: Name) -> Iterator[_Use]:
+        for file, node in self._sources.nodes_named(name.word, name.file.path):
+            if isinstance(node, ast.alias) and isinstance(name.scope, ast.Module):
+                others = (name._replace(word=node.asname, file=file, scope=file.tree),) if node.asname else ()
+                is_own = isinstance(parent_of(node), ast.ImportFrom) and not _is_librarys(file, node)
+                yield from [_Use(file, node, runs=name.kind is Kind.VALUE, others=others)] * is_own
+            elif isinstance(node, ast.Name | ast.Attribute) and _may_mean(file, node, name):
+                use = _use_of(file, node, name.kind)
+                # Many objects have data under the name of another's method, and an actor's are called by `remote`.
+                is_doubtful = (
+                    isinstance(name.scope, ast.ClassDef) and isinstance(node, ast.Attribute) and not _is_self(node)
+                )
+                is_called = name.kind is Kind.VALUE or getattr(parent_of(node), "func", None) is node
+                is_traced = use.taker is not None and self._traces and file.is_foreign(use.taker.func)
+                if not is_doubtful or use.is_submitted or (not is_remote(name.scope) and (is_called or is_traced)):
+                    yield use
+
+
+def _is_librarys(file: File, alias: ast.alias) -> bool:
+    return bool(file.library_of(ast.Name(alias.asname or alias.name)))
+
+
+def _may_mean(file: File, node: ast.Name | ast.Attribute, name: Name) -> bool:
+    if not isinstance(node.ctx, ast.Load) or file.library_of(node):
+        return False
+    scopes = scopes_of(node)
+    if isinstance(node, ast.Name):
+        binder = next((it for it in scopes if isinstance(it, Function) and node.id in _locals_of(it)), file.tree)
+        is_imported = isinstance(name.scope, ast.Module) and not file.imports.keys().isdisjoint((node.id, "*"))
+        return name.scope in (binder, scopes[0]) or (is_imported and (binder is file.tree or node.id in file.imports))
+    if not isinstance(name.scope, ast.ClassDef):
+        return name.scope is None or (isinstance(name.scope, ast.Module) and root_of(node) in file.imports)
+    owner = next((it for it in scopes if isinstance(it, ast.ClassDef)), None)
+    if not (owner and _is_self(node)) or owner is name.scope:
+        return True
+    return any(not its.library_of(base) for its, cls in ((file, owner), (name.file, name.scope)) for base in cls.bases)
+
+
+def _use_of(file: File, node: ast.AST, kind: Kind) -> _Use:
+    """Follows a function to where it is called, given away or given a name."""
+    while True:
+        parent = parent_of(node)
+        is_callee = isinstance(parent, ast.Call) and parent.func is node
+        if kind is Kind.FACTORY and is_callee:
+            node, kind = parent, Kind.ALIAS
+        elif isinstance(parent, ast.Attribute) and parent.attr in _SUBMITTING and kind is not Kind.VALUE:
+            return _Use(file, node, is_submitted=True)
+        elif kind is Kind.VALUE or is_callee or isinstance(parent, ast.Attribute | Definition):
+            if (inner := _lambda_around(node)) is None:
+                return _Use(file, node, runs=True)
+            node, kind = inner, Kind.ALIAS
+        elif isinstance(parent, _CARRIERS) or (isinstance(parent, ast.Call) and name_of(parent) == "partial"):
+            node = parent
+        elif isinstance(parent, ast.Call):
+            is_sent = name_of(parent) in _SUBMITTING
+            return _Use(file, node, runs=not is_sent, taker=parent, is_submitted=is_sent)
+        else:
+            return _Use(file, node, others=tuple(_names_given_by(file, parent, node)))
+
+
+def _names_given_by(file: File, parent: ast.AST, node: ast.AST) -> Iterator[Name]:
+    scope = scopes_of(node)[0]
+    if isinstance(parent, ast.Return) and isinstance(scope, Function):
+        yield Name.of(file, scope, Kind.FACTORY)
+    elif isinstance(parent, ast.Assign | ast.AnnAssign | ast.For | ast.comprehension):
+        for target in parent.targets if isinstance(parent, ast.Assign) else [parent.target]:
+            for it in target.elts if isinstance(target, ast.Tuple) else [target]:
+                it = it.value if isinstance(it, ast.Subscript) else it
+                yield Name(name_of(it), file, scope if isinstance(it, ast.Name) else None, Kind.ALIAS)
+
+
+def _lambda_around(node: ast.AST) -> ast.Lambda | None:
+    return next((it for it, child in ancestors_of(node) if isinstance(it, ast.Lambda) and child is it.body), None)
+
+
+@functools.cache
+def _locals_of(function: Function) -> set[str]:
+    nodes = [
+        it for it in ast.walk(function) if it is not function and hasattr(it, "lineno") and scopes_of(it)[0] is function
+    ]
+    names = {it.id for it in nodes if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
+    names |= {it.name for it in nodes if isinstance(it, Definition)} | {
+        it.arg for it in ast.walk(function.args) if isinstance(it, ast.arg)
+    }
+    return names - {name for it in nodes if isinstance(it, ast.Global | ast.Nonlocal) for name in it.names}
+
+
+def _is_self(node: ast.Attribute) -> bool:
+    return isinstance(node.value, ast.Name | ast.Call) and name_of(node.value) in ("self", "cls", "super", "type")
+
+
+def _is_builtin(call: ast.Call) -> bool:
+    return name_of(call) == "sort" or (isinstance(call.func, ast.Name) and call.func.id in vars(builtins))
+
+
+def _yields(function: Function) -> bool:
+    return any(isinstance(it, ast.Yield | ast.YieldFrom) and scopes_of(it)[0] is function for it in ast.walk(function))
+
+
+def _keeps_nothing(file: File, decorator: ast.AST) -> bool:
+    """Of one of the job's own."""
+    return isinstance(decorator, Function) and not any(
+        isinstance(it, ast.Global | ast.Nonlocal)
+        or (isinstance(it, ast.Attribute | ast.Subscript) and isinstance(it.ctx, ast.Store))
+        or (
+            isinstance(it, ast.Name | ast.Attribute)
+            and (file.is_foreign(it) or name_of(it) in (*_CACHES, "setdefault", "append"))
+        )
+        for it in ast.walk(decorator)
+    )
