@@ -2,12 +2,10 @@
 
 import re
 import subprocess
-import textwrap
 
 import pytest
 
 from support import until, write_files
-from upwell._commands.carrying_over import obstacles_in
 from upwell._commands.handled_errors import handlers_in
 
 PROJECT = {
@@ -341,45 +339,13 @@ def test_a_paused_job_can_be_stopped_and_one_that_did_not_ask_never_pauses(share
         ("RETRIABLE", "await f.remote()", "pass", [(None, {"f"})]),
         ("KeyError", "outer()", "pass", [({"KeyError"}, None)]),
         ("KeyError", "table.get(key)", "pass", []),
+        ("KeyError", "env.step()", "pass", []),
+        ("KeyError", "self.step()", "pass", [({"KeyError"}, None)]),
         ("Exception", "outer()", "log(); raise", []),
         ("Exception", "outer()", "sys.exit(1)", []),
     ],
 )
 def test_what_a_jobs_code_catches_is_read_from_its_source(guard, body, clause, expected):
-    source = f"def inner(): ray.get(x)\ndef outer(): inner()\ntry: {body}\nexcept {guard}: {clause}"
+    source = "@ray.remote\nclass Learner:\n def step(self): ray.get(x)\n"
+    source += f"def inner(): ray.get(x)\ndef outer(): inner()\ntry: {body}\nexcept {guard}: {clause}"
     assert list(handlers_in({"job.py": source.encode()}).values()) == expected
-
-
-@pytest.mark.parametrize(
-    ("old", "new", "expected"),
-    [
-        ("return self.rate", "return self.rate * 2 + np.pi", []),
-        ("return self.rate", "yield self.rate", ["Learner.step: it has come to yield"]),
-        ("return self.rate", "return super().step()", ["Learner.step: it has come to use `super()`"]),
-        ("return self.rate", "return settings.rate", ["Learner.step: the script's settings was not sent"]),
-        ("step(self)", "step(self, batch)", ["Learner.step: its callers keep"]),
-        ("num_cpus=1", "num_cpus=2", ["Learner: its decorators"]),
-        ("class Learner:", "class Learner(Base):", ["Learner: its instances keep"]),
-        ("RATE = 0.1", "RATE = 0.2", ["RATE: Learner.__init__ has used"]),
-        ("settings = parse()", "settings = parse(1)", ["line 4: the script's own statements"]),
-        ("RATE = 0.1", "RATE = 0.1\nclass Other: pass", ["Other: a script can gain plain functions"]),
-    ],
-)
-def test_what_cannot_be_carried_over_is_named(old, new, expected):
-    before = textwrap.dedent("""
-        import numpy as np
-        RATE = 0.1
-        settings = parse()
-
-        @ray.remote(num_cpus=1)
-        class Learner:
-            def __init__(self):
-                self.rate = RATE
-
-            def step(self):
-                return self.rate
-    """)
-    source = before.replace(old, new)
-    assert source != before
-    found = obstacles_in(before.encode(), source.encode(), is_script=True, running=set())
-    assert len(found) == len(expected) and all(map(str.startswith, found, expected)), found

@@ -102,9 +102,6 @@ class Retrier:
     def has_waited_in(self, _frame):
         return False
 
-    def names_of_waiters(self):
-        return {"elsewhere"}
-
     def edited_source(self, _file):
         return self.edited
 
@@ -158,6 +155,15 @@ class Stream:
     def remote(self): return iter((1, 2))
 
 def total(numbers, name="real"): return sum(getattr(it, name) for it in numbers)
+def taken(name="upper"):
+    letter = mail.get()
+    return getattr(letter, name)()
+
+def doubled(numbers, name="real"):
+    found = []
+    for it in numbers: found.append(2 * getattr(it, name))
+    return found
+
 mail, file, stream = queue.SimpleQueue(), io.BufferedReader(io.BytesIO(b"a b c")), Stream()
 own, learners, table = types.SimpleNamespace(items=iter(range(4))), [update], types.SimpleNamespace(map=abs)
 for letter in "abcdefgh": mail.put(letter)
@@ -229,6 +235,12 @@ def test_nothing_is_done_twice_or_left_out_when_a_statement_has_half_run(retrier
         ("a, b = items", "[*a] = items", "would do so again"),
         ("file.read(1).splt()", "file.read(1).split()", "would do so again"),
         ("with ThreadPool(1) as pool: pool.map(id, 'a').rea", "with ThreadPool(1) as pool: pool.map(id, 'a')", "again"),
+        ("taken().rea", "note(taken())", "would do so again"),
+        ("taken('rea')", "taken()", "in taken"),
+        ("[taken().rea for _ in 'ab']", "[taken() for _ in 'ab']", "would do so again"),
+        ("(take := taken)\ntake().rea", "(take := taken)\ntake()", "would do so again"),
+        ("doubled([number], 'rea')", "note(doubled([number]))", None),
+        ("doubled([number]).rea", "note(doubled([number]))", None),
         ("table.map(number).rea", "note(table.map(number).real)", None),
         ("result = number\nabs(result).rea", "result = number\nnote(abs(result))", None),
     ],

@@ -14,6 +14,7 @@ from typing import Any
 
 from upwell._commands import handled_errors
 from upwell._commands.reentry import places, repeats, rewriting
+from upwell._commands.reentry.effects import Effects
 from upwell._core.pauses import Path, Place
 from upwell._core.process import process
 from upwell._core.sources import importer
@@ -24,6 +25,7 @@ _sources: dict[int, tuple[CodeType, bytes | str]] = {}
 """Of all the user's code in this process, by its `id`. A frame may outlast several edits of its file."""
 _INLINE = "<listcomp>", "<setcomp>", "<dictcomp>"
 """They are parts of their statement, and from Python 3.12 on have no frame."""
+_SUSPENDING = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _catchers_in = functools.cache(handled_errors.catchers_in)
 
 
@@ -44,7 +46,7 @@ def hold(
     path: Path,
     last_line: int,
     closure: FunctionType | None,
-    done: list[repeats.Entry],
+    listed: list[Any],
     unused: repeats.Left | None,
 ) -> Callable[[], Any] | None:
     """Returns the rest of its caller, or None if the error is to take its course."""
@@ -64,11 +66,17 @@ def hold(
             frame.f_globals[name] = value
             cells.update({name: CellType(value)} if closure else {})
 
+    done, callees = repeats.callees_apart(listed)
+    effects = Effects(lambda code: _sources.get(id(code), (code, None))[1])
+    within = list(repeats.deeds_within(error, done, callees, effects))
     done = repeats.without_failures(done) if isinstance(error, RayError) else done
-    effects = {"remote", *repeats.TAKERS, *process.mender.names_of_waiters()}
     variables = frame.f_globals | {name: _content(cell) for name, cell in cells.items()}
     failed, *later = places.block_at(places.scope_of(places.parse(source), names), path)
-    deeds = *repeats.deeds_in(done, effects, variables), *repeats.iterators_given_by(failed, done, variables)
+    deeds = (
+        *repeats.deeds_in(done, callees, variables, effects),
+        *repeats.iterators_given_by(failed, done, variables),
+        *within,
+    )
     if not process.mender.hold_script(error, Place(file, source, names, path, deeds), assign):
         return None
     left = repeats.Left((it for it in (*done, *(unused or ())) if it[1:]), unused.later if unused else later)
@@ -99,14 +107,14 @@ def _content(cell: CellType) -> Any:
 
 
 def _can_begin_again(error: Exception, last_line: int) -> bool:
-    """Not if the error has ended a generator, or a function that would submit its work a second time."""
+    """Not if the error has ended a generator, a coroutine, or a function that would submit its work a second time."""
     (_, line), *inner = traceback.walk_tb(error.__traceback__)
     assert process.mender is not None
     codes = [frame.f_code for frame, _ in inner if id(frame.f_code) in _sources]
     return (
         line <= last_line
         and not isinstance(error, StopIteration | SessionLost | NondeterminismError)
-        and not any(it.co_flags & inspect.CO_GENERATOR and not it.co_name.startswith("<") for it in codes)
+        and not any(it.co_flags & _SUSPENDING and not it.co_name.startswith("<") for it in codes)
         and not any(rewriting.REST in it.co_varnames for it in codes)
         and not any(process.mender.has_waited_in(frame) for frame, _ in inner if frame.f_code.co_name not in _INLINE)
     )

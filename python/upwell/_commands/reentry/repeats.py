@@ -1,23 +1,25 @@
 """Keeps a statement that is begun again from doing twice what it had done before it raised.
 
-As it runs, a statement lists each call that has returned, each comprehension that has begun, and each function with
-an effect that it has handed to another. With those that submit, wait or take an item it keeps the value, and they are
-not evaluated again. Any other may be what was mended.
+As it runs, a statement lists each call that has begun, each that has returned, and each comprehension that has begun.
+With those that submit, wait or take an item it keeps the value, and they are not evaluated again. Any other may be
+what was mended, and so is made again if it is known to have no effect. If not, the user is told.
 """
 
 from __future__ import annotations
 
 import ast
-import contextlib
 import copy
 import inspect
 import io
+import itertools
+import traceback
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import upwell
 from upwell._commands.handled_errors import name_of
 from upwell._commands.reentry import places
+from upwell._commands.reentry.effects import Effects, value_of
 from upwell._core.pauses import Deed
 from upwell.exceptions import GetTimeoutError, RayTaskError
 
@@ -25,11 +27,6 @@ DONE, LEFT = "_upwell_done", "_upwell_left"
 TAKERS = frozenset({"next", "pop", "popleft", "popitem", "heappop", "get_nowait", "readline", "readlines", "recv"})
 _BARE_TAKERS = "get", "read"
 """As methods with no positional argument, they are hardly a dictionary's or a parser's."""
-_FEEDERS = {*_BARE_TAKERS, "get_nowait_batch", "send", "submit", "imap", "imap_unordered"} | {
-    name + ending for name in ("apply", "map", "starmap") for ending in ("", "_async")
-}
-"""Many classes have such methods. They count if their object's is from one of the `_CHANNELS`."""
-_CHANNELS = {"upwell", "ray", "queue", "_queue", "multiprocessing", "concurrent", "_io", "socket"}
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 
 Entry = tuple[str] | tuple[str, Any]
@@ -66,7 +63,7 @@ class _Lister(ast.NodeTransformer):
 
     def visit(self, node: ast.AST) -> Any:
         if isinstance(node, ast.Lambda):
-            return self._handed_over(node) if self._has_effect(node) else node
+            return node
         if isinstance(node, ast.AnnAssign):
             node.value = node.value and self.visit(node.value)
             return node
@@ -76,7 +73,7 @@ class _Lister(ast.NodeTransformer):
         if isinstance(node, ast.Call):
             is_kept, form = _is_kept(node, self._keeps), f"(VALUE, {DONE}.append((TEXT,)))[0]"
             value: ast.AST = self.generic_visit(node)
-            node.args = [self._handed_over(it) if _is_effect(it, self._keeps) else it for it in node.args]
+            node.func = _filled(f"({DONE}.append([TEXT, VALUE]), {DONE}[-1][1])[1]", node, text, node.func)
         elif isinstance(node, ast.NamedExpr):
             is_kept, value = True, self.generic_visit(node)
         else:
@@ -93,18 +90,10 @@ class _Lister(ast.NodeTransformer):
     def _has_effect(self, node: ast.AST) -> bool:
         return any(isinstance(it, ast.Call) and _is_kept(it, self._keeps) for it in ast.walk(node))
 
-    def _handed_over(self, function: ast.expr) -> Any:
-        return _filled(f"({DONE}.append((TEXT,)), VALUE)[1]", function, ast.unparse(function), function)
-
 
 def _is_kept(call: ast.Call, keeps: Collection[str]) -> bool:
     is_bare_method = isinstance(call.func, ast.Attribute) and not call.args
     return name_of(call) in keeps or (is_bare_method and name_of(call) in _BARE_TAKERS)
-
-
-def _is_effect(argument: ast.expr, effects: Collection[str]) -> bool:
-    """As in `map(simulate.remote, seeds)`."""
-    return isinstance(argument, ast.Name | ast.Attribute) and name_of(argument) in effects
 
 
 def _counts_on(node: ast.AST) -> bool:
@@ -114,7 +103,7 @@ def _counts_on(node: ast.AST) -> bool:
     return any(isinstance(it, ast.Name) and it.id == node.target.id for it in ast.walk(node.value))
 
 
-def _filled(form: str, at: ast.AST, text: str, value: ast.AST) -> ast.AST:
+def _filled(form: str, at: ast.AST, text: str, value: ast.AST) -> ast.expr:
     class Filler(ast.NodeTransformer):
         def visit_Name(self, node: ast.Name) -> ast.AST:
             return {"TEXT": ast.copy_location(ast.Constant(text), at), "VALUE": value}.get(node.id, node)
@@ -147,23 +136,50 @@ def _has_failed(ref: upwell.ObjectRef[Any]) -> bool:
     return False
 
 
-def deeds_in(done: list[Entry], effects: Collection[str], variables: Mapping[str, Any]) -> Iterator[Deed]:
+def callees_apart(listed: list[Any]) -> tuple[list[Entry], dict[str, Any]]:
+    """The entries, and what was called by each call that has begun, by its text."""
+    return [it for it in listed if type(it) is tuple], dict(it for it in listed if type(it) is list)
+
+
+def deeds_in(
+    done: list[Entry], callees: dict[str, Any], variables: Mapping[str, Any], effects: Effects
+) -> Iterator[Deed]:
     kept = [it[0] for it in done if it[1:]]
-    for text, *value in done:
+    # One of Python's own may have raised after it had called a function that it was given.
+    begun = [(it,) for it in callees if inspect.isbuiltin(callees[it]) and all(it != each[0] for each in done)]
+    for text, *value in *done, *begun:
         if not value and any(text in it for it in kept):
             continue
         node = ast.parse(text, mode="eval").body
-        parts = [node] if isinstance(node, ast.Call) else list(ast.walk(node))
-        calls = [it for it in parts if isinstance(it, ast.Call)]
-        words = [_callee(it.func) for it in calls if value or _is_kept(it, effects) or _feeds(it, variables)]
-        # A mere variable may have the name of a function with an effect.
-        if isinstance(node, ast.Name | ast.Attribute) and callable(_value_of(node, variables, unknown=callable)):
-            words.append(_callee(node))
+        words = []
+        if isinstance(node, ast.Call):
+            given = [*node.args, *(it.value for it in node.keywords)]
+            parts = [each for it in given if isinstance(it, ast.Lambda) for each in ast.walk(it)]
+            is_effect = (text,) not in begun and (value or effects.may_change(callees.get(text)))
+            words += [_callee(node.func)] * bool(is_effect or any(effects.is_effect(it, variables) for it in given))
+        else:
+            parts = list(ast.walk(node))
+        words += [
+            _callee(it.func)
+            for it in parts
+            if isinstance(it, ast.Call) and (value or effects.first_in([it], variables))
+        ]
         sources = [each for it in parts if isinstance(it, ast.comprehension) for each in ast.walk(it.iter)]
-        words += [_name_in(it) for it in sources if isinstance(_value_of(it, variables), Iterator)]
+        words += [_name_in(it) for it in sources if isinstance(value_of(it, variables), Iterator)]
         # The statement may have read a part of it.
         is_whole = bool(value) and not isinstance(value[0], Iterator)
         yield from (Deed(text, word, is_kept=is_whole) for word in words)
+
+
+def deeds_within(error: Exception, done: list[Entry], callees: dict[str, Any], effects: Effects) -> Iterator[Deed]:
+    """Of the user's functions that the error has come through, which begin again."""
+    frames = list(traceback.walk_tb(error.__traceback__))[1:]
+    unfinished = [ast.parse(it, mode="eval").body for it in callees if all(it != each[0] for each in done)]
+    for (frame, line), inner in itertools.zip_longest(frames, (it for it, _ in frames[1:])):
+        if effect := effects.first_before(frame, line, inner):
+            name, text = frame.f_code.co_name, ast.unparse(effect).partition("\n")[0]
+            words = [*(_callee(vars(it)["func"]) for it in unfinished[-1:]), frames[0][0].f_code.co_name]
+            yield from (Deed(f"{text}, in {name}", word, is_kept=False) for word in words)
 
 
 def iterators_given_by(statement: ast.stmt, done: list[Entry], variables: Mapping[str, Any]) -> Iterator[Deed]:
@@ -180,35 +196,13 @@ def iterators_given_by(statement: ast.stmt, done: list[Entry], variables: Mappin
     for reader, given in readers:
         text = ast.unparse(reader)
         for source in given:
-            is_read = isinstance(value := _value_of(source, variables), Iterator) and not _is_output(value)
+            is_read = isinstance(value := value_of(source, variables), Iterator) and not _is_output(value)
             if is_read and not any(text in it[0] for it in done if it[1:]):
                 yield Deed(text, _name_in(source), is_kept=False)
 
 
 def _is_output(iterator: object) -> bool:
     return isinstance(iterator, io.IOBase) and (iterator.closed or iterator.writable())
-
-
-def _feeds(call: ast.Call, variables: Mapping[str, Any]) -> bool:
-    """Whether it gives work to a pool, or takes from a queue or a file."""
-    if not (isinstance(call.func, ast.Attribute) and call.func.attr in _FEEDERS):
-        return False
-    kinds = type(channel := _value_of(call.func.value, variables)).__mro__
-    return isinstance(channel, Iterator) or any(it.__module__.partition(".")[0] in _CHANNELS for it in kinds)
-
-
-def _value_of(node: ast.AST, variables: Mapping[str, Any], unknown: object = None) -> Any:
-    """Of a variable, or of an attribute or an item of one, if that can be had without running the user's code."""
-    if isinstance(node, ast.Name):
-        return variables.get(node.id, unknown)
-    if isinstance(node, ast.Constant):
-        return node.value
-    if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(_value_of(node.value, variables), node.attr, unknown)
-    if isinstance(node, ast.Subscript) and type(items := _value_of(node.value, variables)) in (list, tuple, dict):
-        with contextlib.suppress(LookupError, TypeError):
-            return items[_value_of(node.slice, variables)]
-    return unknown
 
 
 def _name_in(node: ast.AST) -> str:

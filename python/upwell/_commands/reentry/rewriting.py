@@ -34,11 +34,11 @@ _Node = TypeVar("_Node", bound=ast.AST)
 
 def compiled(source: bytes | str, file: str, *, is_script: bool) -> CodeType:
     plain = compile(source, file, "exec", dont_inherit=True)
-    tree = places.parse(source)
+    drivers = _drivers_in(tree := places.parse(source))
     if not _rewrite_functions(tree, plain) and not is_script:
         return plain
     if is_script:
-        tree.body = _Rewriter((), _drivers_in(tree)).whole(tree.body, None)
+        tree.body = _Rewriter((), drivers).whole(tree.body, None)
     try:
         return compile(ast.fix_missing_locations(tree), file, "exec", dont_inherit=True)
     except SyntaxError:  # Its blocks lie too deep.

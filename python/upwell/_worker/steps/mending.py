@@ -251,9 +251,6 @@ class Mender:
     def has_waited_in(self, frame: FrameType) -> bool:
         return _function_of(frame) in self._waiters and _is_users(frame)
 
-    def names_of_waiters(self) -> set[str]:
-        return {name.rpartition(".")[2] for file, name in self._waiters if not file.startswith(_ENGINE)}
-
     def _note_waiters(self) -> None:
         """The script's running functions can take no edit."""
         frame: FrameType | None = sys._getframe()

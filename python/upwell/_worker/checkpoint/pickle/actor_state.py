@@ -43,7 +43,7 @@ def code_of(checkpoint: Any) -> ObjectRef[Any]:
 
 def heeded_by(checkpoint: Any) -> int:
     """How many of its job's answers the actor had taken. Formats up to 38 do not say."""
-    return next(iter(pickle.loads(checkpoint[2][2])[5:]), 0)  # type: ignore[no-any-return]
+    return next(iter(pickle.loads(checkpoint[2][2])[5:]), 0)
 
 
 def gpus_of(checkpoint: Any) -> bytes:
