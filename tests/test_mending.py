@@ -315,6 +315,73 @@ def test_a_step_that_is_paused_when_its_job_ends_gives_its_core_back(shared_clus
     until(lambda: all(it["driver"] != driver for it in shared_cluster.listed("tasks")))
 
 
+def test_a_pause_ends_with_its_actor_but_not_with_its_ref(shared_cluster, tmp_path):
+    source = """
+        import os, sys, time, ray
+
+        @ray.remote(num_cpus=0)
+        class Learner:
+            def update(self):
+                return undefined
+
+        def await_gate(name):
+            while not os.path.exists(os.path.join(sys.argv[1], name)):
+                time.sleep(0.2)
+                print(name, ray.get(ray.put(0)))
+
+        learner = Learner.remote()
+        learner.update.remote()
+        await_gate("kill")
+        ray.kill(learner)
+        await_gate("end")
+    """
+    script = write_files(tmp_path, {"job.py": source}) / "job.py"
+    shared_cluster.command("submit", "--name", "killed", "--pause-on-error", script, tmp_path)
+    await_pause(shared_cluster, "killed")
+    until(lambda: shared_cluster.command("logs", "killed").partition("paused:")[2].count("kill 0") > 30)
+    assert shared_cluster.job("killed")["state"] == "paused"
+    (tmp_path / "kill").touch()
+    until(lambda: shared_cluster.job("killed")["state"] == "running")
+    (tmp_path / "end").touch()
+    assert shared_cluster.run("wait", "killed").returncode == 0
+
+
+def test_a_mended_call_has_savepoints_in_pickles_and_goes_on_from_one(own_cluster, tmp_path):
+    source = """
+        import os, sys, time, upwell
+
+        @upwell.remote(checkpoint="pickle")
+        class Learner:
+            step = weight = 0
+
+            def train(self, gate):
+                while self.step < 10:
+                    upwell.savepoint()
+                    if self.step == 6 and not os.path.exists(gate):
+                        time.sleep(0.1)
+                        continue
+                    assert self.step not in (3, 8)
+                    self.step, self.weight = self.step + 1, self.weight + 1
+                return self.weight
+
+        print(upwell.get(Learner.remote().train.remote(sys.argv[1])))
+    """
+    own_cluster.up(3, 1)
+    script, gate = write_files(tmp_path, {"job.py": source}) / "job.py", tmp_path / "gate"
+    own_cluster.command("submit", "--name", "run", "--pause-on-error", script, gate)
+    await_pause(own_cluster, "run")
+    edit(script, "(3, 8)\n", "(8,)\n            self.weight += 9\n")
+    own_cluster.command("resume", "run", "--reload")
+    until(lambda: any(it["label"] == "Learner" and it["has_savepoint"] for it in own_cluster.listed("actors")))
+    own_cluster.kill(own_cluster.node_of("Learner"))
+    gate.touch()
+    until(lambda: own_cluster.run("logs", "run").stdout.count("paused:") == 2)
+    edit(script, "(8,)", "()")
+    edit(script, "+= 9", "+= 99")
+    own_cluster.command("resume", "run", "--reload")
+    assert own_cluster.command("wait", "run") == "253\n"
+
+
 def test_a_paused_job_can_be_stopped_and_one_that_did_not_ask_never_pauses(shared_cluster, tmp_path):
     script = write_files(tmp_path, {"job.py": "import ray\nray.get(ray.remote(lambda: 1 / 0).remote())"}) / "job.py"
     assert shared_cluster.run("submit", "--wait", script).returncode == 1

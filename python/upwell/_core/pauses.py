@@ -150,7 +150,7 @@ class Notes:
         return bool(self._offer(_ENDED, None))
 
     def note_waiter(self, file: str, function: str) -> None:
-        """The script has waited in this function, and so may be in it at any pause."""
+        """The script has waited or submitted in this function, and so may be in it at any pause."""
         self._offer(f"{_WAITER}{file}\0{function}", b"")
 
     def waiters(self) -> set[tuple[str, str]]:

@@ -93,8 +93,7 @@ class _Edit:
 
     def _of_scripts_function(self, old: Function, new: Function) -> Iterator[str]:
         top = names_of(old)[0]
-        if not self._is_defined(old) and not self._progress.has_raised_in(self._old, self._old.tree):
-            yield "the script may be yet to define it, which it would do as before"
+        yield from self._unless_defined(top)
         if is_remote_code(new):  # It has come with those of the script's globals that it had named.
             sent = edited_file.names_read_in(self._was[(top,), 0]) | {top} | vars(builtins).keys()
             repeatable = names_in(edited_file.repeatable_in(self._new.tree))
@@ -102,10 +101,11 @@ class _Edit:
             named = {it.id for it in ast.walk(new) if isinstance(it, ast.Name)} & names_in(self._new.tree.body)
             yield from (f"the script's {it} was not sent with it" for it in sorted(named - sent - own - repeatable))
 
-    def _is_defined(self, node: Definition) -> bool:
-        """Only a wait gives the script its edits, so all that comes ahead of its first has been."""
-        top, bound = self._was[names_of(node)[:1], 0], self._progress.bound
-        return bound is None or top.name in bound
+    def _unless_defined(self, name: str) -> Iterator[str]:
+        """The script's own statements go on as they were, unless it has raised among them."""
+        is_bound = not self._is_script or self._progress.bound is None or name in self._progress.bound
+        if not (is_bound or self._progress.has_raised_in(self._old, self._old.tree)):
+            yield "the script may be yet to define it, which it would do as before"
 
     def _of_code(self) -> Iterator[_Obstacle]:
         """A function that exists keeps its closure, and must be told from its namesakes."""
@@ -133,6 +133,8 @@ class _Edit:
         """What has run as the file was imported."""
         was, now = (self._statements_of(it) for it in (old, new))
         gone, added = _unmatched(was, now), _unmatched(now, was)
+        if added and isinstance(old, ast.ClassDef):
+            yield from ((new, f"{old.name}: {why}") for why in self._unless_defined(names_of(old)[0]))
         for statement in added:
             yield from ((statement, why) for why in self._of_new_statement(statement, old, new, gone))
         rebound = names_in(added)
@@ -172,6 +174,7 @@ class _Edit:
         elif isinstance(new, ast.ClassDef) and (why := self._why_closed(new, statement, name)):
             yield f"{new.name}.{name}: {why}"
         elif name in names_in(old.body):
+            yield from (f"{name}: {it}" for it in self._unless_defined(name) if isinstance(old, ast.Module))
             yield from (f"{name}: {it}" for it in self._of_rebinding(name, statement, old, new, gone))
         else:
             yield from (f"{name}: {it}" for it in self._of_new_name(name, statement, old))

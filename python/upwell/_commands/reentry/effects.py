@@ -54,20 +54,28 @@ class Effects:
         """That gives the source of the user's code, and None for any other."""
         self._source_of, self._entered = source_of, set[CodeType]()
 
-    def may_change(self, callee: Any, receiver: Any = _UNKNOWN) -> bool:
+    def has_changed(self, callee: ast.expr, noted: Any, variables: _Variables) -> bool:
+        """Whether a call that has returned may have. Its object has been `noted`, or else a callee with no name."""
+        if isinstance(callee, ast.Name):
+            return self._may_call_change(callee, variables, set())
+        name = ast.Name("noted")
+        callee = ast.Attribute(name, callee.attr) if isinstance(callee, ast.Attribute) else name
+        return self._may_call_change(callee, {"noted": noted}, set())
+
+    def _may_change(self, callee: Any, receiver: Any = _UNKNOWN) -> bool:
         """Whether a call of it may."""
         if isinstance(callee, functools.partial):
-            return self.may_change(callee.func)
+            return self._may_change(callee.func)
         if isinstance(callee, MethodType):
-            return self.may_change(callee.__func__, callee.__self__)
+            return self._may_change(callee.__func__, callee.__self__)
         if isinstance(callee, staticmethod | classmethod):
-            return self.may_change(callee.__func__)
+            return self._may_change(callee.__func__)
         if isinstance(callee, FunctionType) and (node := self._node_of(callee.__code__)):
             return self._may_function_change(callee, node, receiver)
         if isinstance(callee, type):
             init = inspect.getattr_static(callee, "__init__")
             if isinstance(init, FunctionType) and self._node_of(init.__code__):
-                return self.may_change(init)
+                return self._may_change(init)
             if issubclass(callee, BaseException | tuple) or hasattr(callee, "__dataclass_fields__"):
                 return False
         if inspect.isbuiltin(callee) and not isinstance(callee.__self__, ModuleType | type | None):
@@ -162,7 +170,7 @@ class Effects:
             return False
         if (value := value_of(callee, variables, _UNKNOWN)) is _UNKNOWN:
             return not (isinstance(callee, ast.Attribute) and callee.attr in _READING)
-        return self.may_change(
+        return self._may_change(
             value, value_of(callee.value, variables, _UNKNOWN) if isinstance(callee, ast.Attribute) else _UNKNOWN
         )
 

@@ -8,8 +8,8 @@ what was mended, and so is made again if it is known to have no effect. If not, 
 from __future__ import annotations
 
 import ast
+import builtins
 import copy
-import inspect
 import io
 import itertools
 import traceback
@@ -73,7 +73,14 @@ class _Lister(ast.NodeTransformer):
         if isinstance(node, ast.Call):
             is_kept, form = _is_kept(node, self._keeps), f"(VALUE, {DONE}.append((TEXT,)))[0]"
             value: ast.AST = self.generic_visit(node)
-            node.func = _filled(f"({DONE}.append([TEXT, VALUE]), {DONE}[-1][1])[1]", node, text, node.func)
+            # The call keeps its shape, by which the engine knows its line and its callee.
+            noting = f"({DONE}.append([TEXT, VALUE]), {DONE}[-1][1])[1]"
+            if isinstance(node.func, ast.Attribute):
+                node.func.value = _filled(noting, node, text, node.func.value)
+            elif isinstance(node.func, ast.Name):
+                value = _filled(f"({DONE}.append([TEXT, None]), VALUE)[1]", node, text, node)
+            else:
+                node.func = _filled(noting, node, text, node.func)
         elif isinstance(node, ast.NamedExpr):
             is_kept, value = True, self.generic_visit(node)
         else:
@@ -137,7 +144,8 @@ def _has_failed(ref: upwell.ObjectRef[Any]) -> bool:
 
 
 def callees_apart(listed: list[Any]) -> tuple[list[Entry], dict[str, Any]]:
-    """The entries, and what was called by each call that has begun, by its text."""
+    """The entries, and the calls that have begun. By its text, each has its object, or else what it has called, unless
+    that has a name."""
     return [it for it in listed if type(it) is tuple], dict(it for it in listed if type(it) is list)
 
 
@@ -146,7 +154,7 @@ def deeds_in(
 ) -> Iterator[Deed]:
     kept = [it[0] for it in done if it[1:]]
     # One of Python's own may have raised after it had called a function that it was given.
-    begun = [(it,) for it in callees if inspect.isbuiltin(callees[it]) and all(it != each[0] for each in done)]
+    begun = [(it,) for it in _unfinished(done, callees) if it.partition("(")[0] in vars(builtins)]
     for text, *value in *done, *begun:
         if not value and any(text in it for it in kept):
             continue
@@ -155,7 +163,7 @@ def deeds_in(
         if isinstance(node, ast.Call):
             given = [*node.args, *(it.value for it in node.keywords)]
             parts = [each for it in given if isinstance(it, ast.Lambda) for each in ast.walk(it)]
-            is_effect = (text,) not in begun and (value or effects.may_change(callees.get(text)))
+            is_effect = (text,) not in begun and (value or effects.has_changed(node.func, callees.get(text), variables))
             words += [_callee(node.func)] * bool(is_effect or any(effects.is_effect(it, variables) for it in given))
         else:
             parts = list(ast.walk(node))
@@ -174,12 +182,16 @@ def deeds_in(
 def deeds_within(error: Exception, done: list[Entry], callees: dict[str, Any], effects: Effects) -> Iterator[Deed]:
     """Of the user's functions that the error has come through, which begin again."""
     frames = list(traceback.walk_tb(error.__traceback__))[1:]
-    unfinished = [ast.parse(it, mode="eval").body for it in callees if all(it != each[0] for each in done)]
+    unfinished = [ast.parse(it, mode="eval").body for it in _unfinished(done, callees)]
     for (frame, line), inner in itertools.zip_longest(frames, (it for it, _ in frames[1:])):
         if effect := effects.first_before(frame, line, inner):
             name, text = frame.f_code.co_name, ast.unparse(effect).partition("\n")[0]
             words = [*(_callee(vars(it)["func"]) for it in unfinished[-1:]), frames[0][0].f_code.co_name]
             yield from (Deed(f"{text}, in {name}", word, is_kept=False) for word in words)
+
+
+def _unfinished(done: list[Entry], callees: dict[str, Any]) -> list[str]:
+    return [it for it in callees if all(it != each[0] for each in done)]
 
 
 def iterators_given_by(statement: ast.stmt, done: list[Entry], variables: Mapping[str, Any]) -> Iterator[Deed]:

@@ -56,6 +56,8 @@ def attached_for_new_job() -> Attachment:
         if not process.script:
             return attachment
         process.script.own_changes.note_delegation()
+        if process.mender:
+            process.mender.note_waiters()
         revision += scripts.catch_up()
         return attached()
     if writes.named:

@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from upwell._core import errors, pauses
 from upwell._core.pauses import Answer, Notes, Place, Plan
 from upwell._core.process import Attachment, process, thread
-from upwell._core.recording import exempted, recall, replayed, site_of, unrecorded
+from upwell._core.recording import exempted, recall, record, replayed, replayed_aside, site_of, unrecorded
 from upwell._core.sources import ownership
 from upwell._native import ObjectRef, Recorder, Session, TaskContext
 from upwell._worker.replay import contents
@@ -42,6 +42,7 @@ _MAX_WHY_CHARS = 300
 _ENGINE = os.path.dirname(os.path.dirname(pauses.__file__)) + os.sep
 _HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
 _PAUSED_AT, _WAS_PAUSED, _WAS_MENDED = site_of("paused at"), site_of("was paused"), site_of("was mended")
+_BEGAN_WITH = site_of("answers at its beginning")
 _RUNS_FILE, _AFTER_FAILURE = site_of("runs the file"), site_of("answers since a failure")
 
 
@@ -106,8 +107,10 @@ class Mender:
             count = past[0]
         elif run.finished or (Recorder.is_recording() and Recorder.is_replaying()):
             count = 0  # Format 38 did not record that.
-        else:
-            count = replayed(_HEEDED, self._latest)
+        elif not Recorder.is_recording():
+            count = self._latest()
+        elif count := replayed_aside(_BEGAN_WITH, self._latest()):  # So a result of the first code is left to lineage.
+            record(_HEEDED, count)
         if run.kind == "task" and count < self.heeded:
             self._give_up_worker()
         self._heed(count)
@@ -127,7 +130,7 @@ class Mender:
 
     def hold_script(self, error: Exception, place: Place | None = None, assign: _Assign | None = None) -> bool:
         """Returns whether it is to go on from that `place`. With none, its variables can still be reached."""
-        self._note_waiters()  # Its callers may never have waited, and can take no edit either.
+        self.note_waiters()  # Its callers may never have waited, and can take no edit either.
         return error is not self._let_through and self._pause(pauses.SCRIPT, error, self.heeded, place, assign)
 
     def edited_source(self, file: str) -> bytes | None:
@@ -212,7 +215,7 @@ class Mender:
         thread.is_in_mender, run = True, thread.run
         try:
             if process.is_script:
-                self._note_waiters()
+                self.note_waiters()
             if not run or run.deterministic:
                 return get()
             result = self._read(partial(self._outlast_pauses, get) if timeout else get)
@@ -251,7 +254,7 @@ class Mender:
     def has_waited_in(self, frame: FrameType) -> bool:
         return _function_of(frame) in self._waiters and _is_users(frame)
 
-    def _note_waiters(self) -> None:
+    def note_waiters(self) -> None:
         """The script's running functions can take no edit."""
         frame: FrameType | None = sys._getframe()
         while frame := frame and frame.f_back:
