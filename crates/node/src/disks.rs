@@ -13,6 +13,10 @@ const REPORT_REFRESH: Duration = Duration::from_secs(5);
 const FULL_REPORT_REFRESH: Duration = Duration::from_millis(500);
 /// Nodes that share a disk find it full together, and each must hear of the others before it asks them to take over.
 const RELIEF_DELAY: Duration = Duration::from_secs(1);
+/// A node that has given up its copies cannot tell whether they have shrunk since. So after this long, and as long as it
+/// takes to copy them at this rate, it tries again with whatever room it has.
+const LEAST_ABSENCE: Duration = Duration::from_secs(30);
+const RETURN_BYTES_PER_S: u64 = 100 << 20;
 /// From the last news of a rewrite until the room that it has freed shows.
 const REMOVAL_TIME: Duration = Duration::from_secs(3);
 /// No shard has more copies than this on one disk.
@@ -29,6 +33,7 @@ pub(crate) struct Disks {
     swapped_bytes: u64,
     /// Since when the view has said that this node's disk is full.
     full_since: Option<Time>,
+    crowded_out_since: Option<Time>,
     /// When each node last said that it was writing a log again.
     rewriting_at: BTreeMap<NodeId, Time>,
 }
@@ -133,7 +138,15 @@ impl Disks {
         let has_waited = self.full_since.is_some_and(|since| now >= since + RELIEF_DELAY)
             && sharers.all(|(node, _)| view.members.get(node).is_some_and(|it| it.health.room != Room::Enough));
         let margin_bytes = space.reserve_bytes / 2;
+        let since = self.crowded_out_since.take().unwrap_or(now);
+        self.crowded_out_since = matches!(said, Room::CrowdedOut { .. }).then_some(since);
         match said {
+            Room::CrowdedOut { wanted_bytes }
+                if now - since >= LEAST_ABSENCE + Duration::from_secs(wanted_bytes / RETURN_BYTES_PER_S)
+                    && space.room_bytes(Need::Data) >= space.reserve_bytes.into() =>
+            {
+                Room::Enough
+            }
             // Unless it has been given a disk that could never have so much.
             Room::CrowdedOut { wanted_bytes }
                 if (1..=space.used_bytes).contains(&wanted_bytes.saturating_sub(space.free_bytes)) =>
