@@ -11,6 +11,6 @@ To hold only that result would not do: other workers may have been shown it, and
 
 A second reading found that a failed sync also let go of the mark, for the second until the file was settled. It is now held through that. No program shows this.
 
-**Left.** After those 30 s the result is shown, and the lines are late, with a warning. So are later results until a write succeeds, with no new warning. If the worker or the node has died meanwhile, only a result counts as having overtaken.
+**Left.** After those 30 s a call or a reply is shown, and the lines are late, with a warning. If the node has died meanwhile, only a reply counts as having overtaken. [M7307](M7307-failing-log-holds-up-other-work.md) mended the rest.
 
 **Tests.** `appends/result_overtakes_a_failed_append.py`.

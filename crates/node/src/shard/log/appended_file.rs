@@ -72,6 +72,8 @@ struct Unwritten {
     will_sync: bool,
     /// Its worker has gone on without it, and nothing has gone wrong yet.
     is_deferred: bool,
+    /// Its worker has gone, and had made an output since.
+    is_overtaken: bool,
     /// The first record that does not count as saved before this has been tried.
     holds: Option<Lsn>,
 }
@@ -147,7 +149,14 @@ impl File {
         let holds = (is_deferred && may_hold).then_some(first);
         match &mut self.doubt {
             Some(doubt) => doubt.holds = doubt.holds.or(holds),
-            None => self.unwritten.push_back(Unwritten { lsn, asker: Some(asker), will_sync, is_deferred, holds }),
+            None => self.unwritten.push_back(Unwritten {
+                lsn,
+                asker: Some(asker),
+                will_sync,
+                is_deferred,
+                is_overtaken: false,
+                holds,
+            }),
         }
         // It need not wait for the next try at those that have failed. Its own save is proof enough.
         if (self.errno.is_some() || self.doubt.is_some()) && self.paused_until.take().is_some() {
@@ -157,10 +166,21 @@ impl File {
     }
 
     /// The step's next attempt takes its appends for made, so from now on they hold the log.
-    pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, worker: SessionId) {
+    pub fn remove_worker(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        runs: &Runs,
+        id: FileId,
+        worker: SessionId,
+    ) {
         for index in 0..self.unwritten.len() {
             let it = &mut self.unwritten[index];
-            if it.asker.take_if(|it| it.session == worker).is_some() && it.holds.is_none() {
+            if it.asker.take_if(|it| it.session == worker).is_none() {
+                continue;
+            }
+            it.is_overtaken = runs.has_output_since(worker, it.lsn);
+            if it.holds.is_none() {
                 let number = listed(shard_log, id).unplaced[index].number;
                 self.commit(cx, shard_log, id, AppendRecord::Keep(number));
                 self.unwritten[index].holds = (!self.is_hung).then_some(self.last_record);
@@ -280,8 +300,8 @@ impl File {
             self.unwritten.iter().zip(&listed(shard_log, id).unplaced).filter(|(it, _)| it.holds.is_some());
         holding.any(|(it, unplaced)| match (it.asker, &unplaced.duty) {
             (Some(asker), _) => runs.has_output_since(asker.session, it.lsn),
-            (None, Duty::Defer(step, _) | Duty::Late(step)) => !is_open(*step),
-            (None, _) => false,
+            (None, Duty::Defer(step, _) | Duty::Late(step)) => it.is_overtaken || !is_open(*step),
+            (None, _) => it.is_overtaken,
         })
     }
 
@@ -359,6 +379,7 @@ impl File {
     fn keep(&mut self, count: usize, holds: Option<Lsn>) {
         let lsn = self.last_record;
         self.unwritten.extend((0..count).map(|_| Unwritten {
+            is_overtaken: false,
             lsn,
             asker: None,
             will_sync: false,

@@ -195,9 +195,9 @@ impl Appender {
 
     /// Call before the worker's step can be given to another.
     pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId) {
+        self.files.iter_mut().for_each(|(id, file)| file.remove_worker(cx, shard_log, &self.runs, *id, worker));
         self.runs.remove_worker(worker);
         self.held_back.remove(&worker);
-        self.files.iter_mut().for_each(|(id, file)| file.remove_worker(cx, shard_log, *id, worker));
         self.hold(shard_log);
     }
 
