@@ -214,8 +214,12 @@ impl Appender {
             self.files.iter_mut().filter(|(it, _)| it.device() == id.device()).for_each(|(_, it)| it.end_hang());
         }
         let file = self.files.get_mut(&id).filter(|_| target.epoch == self.epoch)?;
+        let is_unreachable = matches!(outcome, AppendOutcome::Unreachable(_));
         if file.handle(cx, shard_log, &mut self.runs, target, outcome) {
             file.commit(cx, shard_log, id, AppendRecord::Close);
+            self.files.remove(&id);
+        } else if is_unreachable && listed(shard_log, id).is_empty() {
+            // Only its mark is left, for the shard's own node to remove when that is back.
             self.files.remove(&id);
         }
         self.release(shard_log);
