@@ -53,6 +53,10 @@ impl Departure {
         self.signalled_in = Some(view);
     }
 
+    pub fn has_lasted(&self, now: Time, length: Duration) -> bool {
+        now - self.began >= length
+    }
+
     /// Whether it is to wait for something that it waits this long for.
     pub fn lingers(&mut self, now: Time, max_wait: Duration) -> bool {
         let lingers = now - self.began < max_wait;

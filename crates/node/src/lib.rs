@@ -13,6 +13,7 @@ mod io;
 mod node;
 mod panics;
 mod programs;
+mod rehearsals;
 mod relaying;
 mod replay;
 mod scheduling;

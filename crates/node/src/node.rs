@@ -540,6 +540,8 @@ impl Node {
             copies::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Log, op)),
             copies::Event::Reaches(shard, reach) => self.change_watermarks(|it| it.note_copy(shard, reach)),
             copies::Event::Log(event) => self.commons.event_buffer.unlogged.push(*event),
+            copies::Event::Propose(change)
+                if self.commons.lend(now).is_some_and(|cx| self.shards.delays(&cx, &change)) => {}
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Lags { how, .. } if self.commons.blobs.may_explain(now, how) => {}
             copies::Event::Lags { copy, how } => self.coordinator.report_lag(now, copy, how),
@@ -626,7 +628,9 @@ impl Node {
             self.with_shard(now, me.shard(), |shard, _| shard.close_files());
         }
         let Some(departure) = &mut self.departure else { return };
-        let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
+        let allowance = self.commons.lend(now).map(|cx| self.shards.allowance(&cx)).unwrap_or_default();
+        let is_drained =
+            self.shards.get(me.shard()).is_none_or(Shard::is_drained) && departure.has_lasted(now, allowance);
         if departure.doubts_voters(now) {
             self.coordinator.check_view(now);
         }

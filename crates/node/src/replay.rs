@@ -18,6 +18,8 @@ pub struct Replay {
     epoch: Epoch,
     registry: ShardId,
     limits: Limits,
+    /// What the contents follow, if they have no snapshot.
+    earlier: Option<Box<Rehearsed>>,
     contents: Contents,
     purpose: Purpose,
     hook: Option<Hook>,
@@ -27,6 +29,17 @@ pub struct Replay {
 pub(crate) enum Purpose {
     Promotion,
     Snapshot,
+    /// See [`crate::rehearsals`].
+    Rehearsal,
+    /// To free large tables takes about half as long as to make them.
+    Disposal,
+}
+
+/// The tables, as of some place in the log.
+pub(crate) struct Rehearsed {
+    pub tables: Tables,
+    pub at: Position,
+    pub snapshot_entries: usize,
 }
 
 pub struct Replayed {
@@ -38,6 +51,8 @@ pub struct Replayed {
 pub(crate) enum Product {
     Inheritance(Box<Inheritance>),
     Snapshot { at: Position, tables: Bytes },
+    Rehearsed(Box<Rehearsed>),
+    Nothing,
     Panic(Purpose, String),
 }
 
@@ -54,7 +69,18 @@ pub(crate) struct Inheritance {
 impl Replay {
     pub(crate) fn new(cx: &Context, shard: ShardId, epoch: Epoch, contents: Contents, purpose: Purpose) -> Self {
         let (registry, limits, hook) = (cx.view.registry, cx.copies.limits(), cx.hook.clone());
-        Replay { shard, epoch, registry, limits, contents, purpose, hook }
+        Replay { shard, epoch, registry, limits, earlier: None, contents, purpose, hook }
+    }
+
+    pub(crate) fn after(self, earlier: Box<Rehearsed>) -> Self {
+        Replay { earlier: Some(earlier), ..self }
+    }
+
+    pub(crate) fn disposal(cx: &Context, shard: ShardId, tables: Tables) -> Self {
+        let (at, snapshot_entries) = (Position::ORIGIN, 0);
+        let contents = Contents { snapshot: None, batches: Vec::new(), end: at };
+        let tables = Rehearsed { tables, at, snapshot_entries };
+        Replay::new(cx, shard, Epoch(0), contents, Purpose::Disposal).after(tables.into())
     }
 
     /// Whether all of the shard's work stands still until it is done.
@@ -74,11 +100,14 @@ impl Replay {
     }
 
     fn produce(self) -> Product {
-        let Replay { shard, registry, limits, contents, purpose, hook, .. } = self;
+        let Replay { shard, registry, limits, earlier, contents, purpose, hook, .. } = self;
         let Contents { snapshot, batches, end } = contents;
-        let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
-        let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
-        let snapshot_entries = tables.entry_count();
+        let (mut tables, snapshot_entries) = earlier.map(|it| (it.tables, it.snapshot_entries)).unwrap_or_else(|| {
+            let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
+            let tables: Tables = tables.expect("a snapshot that passed its checksum is well formed");
+            let snapshot_entries = tables.entry_count();
+            (tables, snapshot_entries)
+        });
         tables.limit(limits.open_work_items, limits.message_bytes);
         let before = |tables: &_, record: &_| hook.iter().for_each(|hook| hook(tables, record, Applying::Replay));
         for batch in batches {
@@ -96,6 +125,8 @@ impl Replay {
                 }))
             }
             Purpose::Snapshot => Product::Snapshot { at: end, tables: codec::encode_exactly(&tables).into() },
+            Purpose::Rehearsal => Product::Rehearsed(Rehearsed { tables, at: end, snapshot_entries }.into()),
+            Purpose::Disposal => Product::Nothing,
         }
     }
 }

@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::watch::{Account, Query, Subject, What};
 use upwell_protocol::{
-    BlobId, CallerId, Durability, Epoch, Map, SessionId, ShardChange, ShardId, Time, Value, Variables, View, earliest,
+    BlobId, CallerId, Durability, Duration, Epoch, Map, SessionId, ShardChange, ShardId, Time, Value, Variables, View,
+    earliest,
 };
 use upwell_store::copies::Contents;
 
 use crate::context::{Commons, Context};
+use crate::rehearsals::{self, Rehearsals};
 use crate::replay::{Inheritance, Product, Purpose};
 use crate::shard::{Reached, Shard};
 use crate::sleepers::Sleepers;
@@ -28,6 +30,7 @@ pub(crate) struct Shards {
     sleepers: Sleepers,
     /// Those that the node has been promoted to, and whose logs are being replayed.
     promotions: BTreeMap<ShardId, Promotion>,
+    rehearsals: Rehearsals,
     sessions: Map<SessionId, Attachment>,
     first_serial: u32,
     supervisor: Supervisor,
@@ -46,6 +49,8 @@ struct Promotion {
     /// How far the log has been saved meanwhile.
     saved: Option<Reached>,
     since: Time,
+    /// Until its replay begins, which waits for a rehearsal that is under way.
+    contents: Option<Contents>,
 }
 
 fn restart_warning(id: ShardId, message: &str) -> String {
@@ -55,8 +60,8 @@ fn restart_warning(id: ShardId, message: &str) -> String {
 impl Shards {
     pub fn new(seed: u64) -> Self {
         let first_serial = (seed % FIRST_SERIALS) as u32;
-        let (led, sleepers, promotions, sessions, supervisor, has_bad_deadline) = Default::default();
-        Shards { led, sleepers, promotions, sessions, first_serial, supervisor, has_bad_deadline }
+        let (led, sleepers, promotions, rehearsals, sessions, supervisor, has_bad_deadline) = Default::default();
+        Shards { led, sleepers, promotions, rehearsals, sessions, first_serial, supervisor, has_bad_deadline }
     }
 
     pub fn get(&self, id: ShardId) -> Option<&Shard> {
@@ -117,6 +122,9 @@ impl Shards {
     pub fn poll(&mut self, now: Time, commons: &mut Commons) {
         if self.has_bad_deadline.take() {
             self.each(now, commons, |shard, _| _ = shard.deadline());
+        }
+        if let Some(mut cx) = commons.lend(now) {
+            self.rehearsals.poll(&mut cx, |id| self.promotions.contains_key(&id) || self.led.contains_key(&id));
         }
         self.sleepers.wake_due(now);
         self.visit_awake(now, commons, Shard::poll);
@@ -198,8 +206,19 @@ impl Shards {
         if cx.view.is_quarantined(id) {
             return cx.copies.adopt_all_blobs(now, id);
         }
-        let replay = Replay::new(&cx, id, epoch, contents, Purpose::Promotion);
-        self.promotions.insert(id, Promotion { epoch, saved: None, since: now });
+        self.promotions.insert(id, Promotion { epoch, saved: None, since: now, contents: Some(contents) });
+        self.begin_replay(now, commons, id);
+    }
+
+    fn begin_replay(&mut self, now: Time, commons: &mut Commons, id: ShardId) {
+        let promotion = self.promotions.get_mut(&id).filter(|_| !self.rehearsals.is_running(id));
+        let Some(((contents, epoch), mut cx)) =
+            promotion.and_then(|it| Some((it.contents.take()?, it.epoch))).zip(commons.lend(now))
+        else {
+            return;
+        };
+        let rest = self.rehearsals.take(&mut cx, id, epoch, Purpose::Promotion);
+        let replay = rest.unwrap_or_else(|| Replay::new(&cx, id, epoch, contents, Purpose::Promotion));
         if commons.copies.bytes_if_large(id).is_some() {
             commons.outbox.push(Output::Replay(replay));
         } else {
@@ -210,10 +229,23 @@ impl Shards {
     pub fn demote(&mut self, now: Time, commons: &mut Commons, id: ShardId) {
         self.promotions.remove(&id);
         self.sleepers.forget(id);
-        for session in self.led.remove(&id).iter().flat_map(Shard::sessions) {
-            commons.outbox.push(Output::Close(session));
+        if let Some(shard) = self.led.remove(&id) {
+            shard.sessions().for_each(|session| commons.outbox.push(Output::Close(session)));
+            if let Some(cx) = commons.lend(now).filter(|cx| cx.copies.bytes_if_large(id).is_some()) {
+                cx.outbox.push(Output::Replay(Replay::disposal(&cx, id, shard.into_tables())));
+            }
         }
         commons.blobs.suspect_all(now);
+    }
+
+    /// How long a node that is leaving gives the successors of its shards.
+    pub fn allowance(&self, cx: &Context) -> Duration {
+        self.led.keys().map(|id| rehearsals::allowance(cx, *id)).max().unwrap_or_default()
+    }
+
+    pub fn delays(&mut self, cx: &Context, change: &ShardChange) -> bool {
+        matches!(*change, ShardChange::Prove { shard, version, learner }
+            if learner.node == shard.home() && self.rehearsals.delays_homecoming(cx, shard, version))
     }
 
     /// The node's life is over, and its sessions end with it.
@@ -241,6 +273,15 @@ impl Shards {
                 commons.outbox.push(Output::Panicked(line));
                 self.with(now, commons, id, |shard, cx| shard.handle_failed_snapshot(cx, epoch));
             }
+            Product::Rehearsed(rehearsed) => {
+                self.rehearsals.handle_end(id, Some(rehearsed));
+                self.begin_replay(now, commons, id);
+            }
+            Product::Panic(Purpose::Rehearsal, _) => {
+                self.rehearsals.handle_end(id, None);
+                self.begin_replay(now, commons, id);
+            }
+            Product::Nothing | Product::Panic(Purpose::Disposal, _) => {}
             Product::Inheritance(inheritance) => self.end_promotion(now, commons, id, epoch, Ok(*inheritance)),
             Product::Panic(Purpose::Promotion, message) => self.end_promotion(now, commons, id, epoch, Err(message)),
         }
@@ -267,7 +308,7 @@ impl Shards {
     }
 
     fn take_over(&mut self, cx: &mut Context, id: ShardId, promotion: Promotion, inheritance: Inheritance) {
-        let Promotion { epoch, saved, since } = promotion;
+        let Promotion { epoch, saved, since, .. } = promotion;
         if epoch > Epoch(1) {
             let (work_items, took_us) =
                 (inheritance.tables.work_item_count() as u64, (cx.now - since).as_micros() as u64);

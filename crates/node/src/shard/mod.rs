@@ -817,6 +817,10 @@ impl Shard {
         Some((self.shard_log.shard, self.shard_log.stopwatch.running_since()?))
     }
 
+    pub fn into_tables(self) -> upwell_store::tables::Tables {
+        self.shard_log.into_tables()
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.shard_log.snapshots.epoch
     }

@@ -107,6 +107,10 @@ impl ShardCopy {
         (tip != Position::ORIGIN).then_some((tip.epoch, tip.lsn))
     }
 
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
     pub fn bytes(&self) -> usize {
         self.log.bytes()
     }

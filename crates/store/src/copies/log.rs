@@ -104,8 +104,14 @@ impl Log {
     }
 
     pub fn contents(&self) -> Contents {
-        let (mut batches, mut parts, mut previous) = (Vec::new(), Vec::new(), self.base.at);
-        for Entry { at, records, .. } in self.entries_after(0) {
+        Contents { end: self.tip(), ..self.whole_batches(None).expect("it has its base") }
+    }
+
+    /// Up to the end of the last whole batch. With `after`, only what follows that, if it is such an end in this log.
+    pub fn whole_batches(&self, after: Option<Position>) -> Option<Contents> {
+        let start = Some(after.unwrap_or(self.base.at)).filter(|at| self.contains(*at))?;
+        let (mut batches, mut parts, mut previous, mut end) = (Vec::new(), Vec::new(), start, start);
+        for Entry { at, records, .. } in self.entries_after(start.index) {
             if at.epoch != previous.epoch {
                 parts.clear();
             }
@@ -113,11 +119,12 @@ impl Log {
             if at.lsn != previous.lsn {
                 batches.extend(if parts.len() > 1 { Some(parts.concat().into()) } else { parts.pop() });
                 parts.clear();
+                end = *at;
             }
             previous = *at;
         }
-        let snapshot = (self.base.at != Position::ORIGIN).then(|| self.base.tables.clone());
-        Contents { snapshot, batches, end: self.tip() }
+        let snapshot = (after.is_none() && start != Position::ORIGIN).then(|| self.base.tables.clone());
+        Some(Contents { snapshot, batches, end })
     }
 
     /// `None` before the base and after the tip.

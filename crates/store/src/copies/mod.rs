@@ -372,6 +372,11 @@ impl Copies {
         self.limits
     }
 
+    /// Of any copy, and so some may never be saved. See [`log::Log::whole_batches`].
+    pub fn whole_batches(&self, shard: ShardId, after: Option<Position>) -> Option<Contents> {
+        self.copies.get(&shard)?.log().whole_batches(after)
+    }
+
     /// The log as far as it is flushed.
     pub fn contents(&mut self, shard: ShardId) -> Option<Contents> {
         self.copies.get_mut(&shard).and_then(ShardCopy::leading).map(|(_, log, _)| log.contents())

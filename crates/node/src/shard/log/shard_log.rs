@@ -123,6 +123,10 @@ impl ShardLog {
         &self.tables
     }
 
+    pub fn into_tables(self) -> Tables {
+        self.tables
+    }
+
     pub fn appended(&self) -> Lsn {
         self.appended
     }
