@@ -28,6 +28,9 @@ pub use key::{Fingerprint, KEY_FILE_VARIABLE, Key, key_folder};
 pub use rustls;
 pub use spinner::Spinner;
 
+/// The name of a client's IO thread, by which a worker's node finds that.
+pub const IO_THREAD_NAME: &str = "upwell-keeper";
+
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

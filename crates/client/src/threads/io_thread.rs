@@ -47,7 +47,7 @@ struct IoThread {
 
 pub fn spawn(exchange: Arc<Exchange>, roaming: Option<Roaming>) -> io::Result<JoinHandle<()>> {
     let io_thread = IoThread { exchange, roaming, silence: None, attention: Attention::default() };
-    thread::Builder::new().name("upwell-keeper".into()).spawn(|| {
+    thread::Builder::new().name(upwell_link::IO_THREAD_NAME.into()).spawn(|| {
         block_programs_signals();
         io_thread.run()
     })

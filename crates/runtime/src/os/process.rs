@@ -3,22 +3,25 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::{fs, io, time::Duration};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, getpgid, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
+    Pid, PidfdFlags, Signal, getpgid, getpriority_process, kill_process, pidfd_open, pidfd_send_signal,
+    setpriority_process,
 };
-use upwell_link::cores;
 use upwell_link::leftovers::{self, Spared};
+use upwell_link::{IO_THREAD_NAME, cores};
 
-/// It becomes readable when the process ends. The last field is its niceness when this was opened.
-pub struct Process(OwnedFd, Pid, Option<i32>);
+/// It becomes readable when the process ends. The last fields are its niceness when this was opened, and the IO thread
+/// that it had when that was last looked for.
+pub struct Process(OwnedFd, Pid, Option<i32>, AtomicI32);
 
 impl Process {
     pub fn open(pid: u32) -> io::Result<Self> {
         let pid = i32::try_from(pid).ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid, getpriority_process(Some(pid)).ok()))
+        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid, getpriority_process(Some(pid)).ok(), AtomicI32::new(0)))
     }
 
     pub fn pid(&self) -> u32 {
@@ -52,8 +55,22 @@ impl Process {
     }
 
     /// Has a worker read its socket, even while it computes. Any other process ignores this signal.
+    ///
+    /// It would cut a native wait of the program's short. So it is sent by the ID of the IO thread, which the kernel
+    /// then prefers. A worker lacks that thread only while it is being captured or restored.
     pub fn send_cancel_signal(&self) {
-        let _ = pidfd_send_signal(&self.0, Signal::URG);
+        if self.io_thread().is_none_or(|thread| kill_process(thread, Signal::URG).is_err()) {
+            let _ = pidfd_send_signal(&self.0, Signal::URG);
+        }
+    }
+
+    fn io_thread(&self) -> Option<Pid> {
+        let name_of = |thread: &i32| upwell_proc::text_of(self.pid(), &format!("task/{thread}/comm"));
+        let is_io_thread = |thread: &i32| name_of(thread).is_ok_and(|name| name.trim_end() == IO_THREAD_NAME);
+        let known = Some(self.3.load(Relaxed)).filter(is_io_thread);
+        let thread = known.or_else(|| upwell_proc::threads(self.pid()).find(is_io_thread))?;
+        self.3.store(thread, Relaxed);
+        Pid::from_raw(thread)
     }
 
     /// The processor time of all its threads, unless it has ended.

@@ -15,6 +15,7 @@ from upwell._worker.concurrency.calls import Call, Overlap, Stage
 from upwell._worker.concurrency.eventloop import Loop, Task, order_sets
 from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.precedence import CANCELLATION, HOOK, UNWINDING
+from upwell._worker.concurrency.schedule import READING
 from upwell._worker.replay import unwinding
 
 if TYPE_CHECKING:
@@ -33,6 +34,8 @@ class Loops(Overlap):
             self.loops[group] = logical_thread.loop = Loop(group, size, logical_thread)
         self._tasks: dict[bytes, Task] = {}
         self._cancellable: dict[bytes, Loop] = {}
+        self._replayed: set[bytes] = set()
+        """The open calls that an earlier worker had taken in, and so may have begun."""
         self._is_spinning = False
         order_sets()
         asyncio.set_event_loop(self.loops[DEFAULT_GROUP])
@@ -111,6 +114,15 @@ class Loops(Overlap):
     def _has_begun_before(self, step: bytes) -> bool:
         return self.turns.script.precedence.has(step)
 
+    def _is_withdrawn(self, step: bytes, logical_thread: LogicalThread) -> bool:
+        """Ahead of a call's first line. Its cancellation is mail too, and comes behind it if the loop has been busy."""
+        if readings := logical_thread.part.readings:
+            return readings[0].detail == step and bool(readings.popleft())
+        if not self._task_context.is_cancelled(step) or step in self._replayed:
+            return False
+        self.turns.script.record(READING, logical_thread.name, logical_thread.point, step)
+        return True
+
     def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None:
         loop, precedence = self.loops[task_run.call_options.group], self.turns.script.precedence
 
@@ -119,6 +131,8 @@ class Loops(Overlap):
                 async with loop.room:
                     if self._leaving:
                         return self.leave(call.id)
+                    if self._is_withdrawn(call.id, loop.logical_thread):
+                        raise asyncio.CancelledError
                     loop.logical_thread.label = f"its event loop, which had last begun {call.label},"
                     self._task_context.announce()
                     outcome = await task_run.perform(find_method)
@@ -130,6 +144,7 @@ class Loops(Overlap):
 
         def end(outcome: Outcome) -> None:
             del self._tasks[call.id]
+            self._replayed.discard(call.id)
             call.coroutine = None
             for task in call.gathered.values() if call.halt else ():
                 task.cancel_alone()
@@ -155,6 +170,8 @@ class Loops(Overlap):
             self._tasks[call.id] = loop.begin(call.coroutine, call)
             self._tasks[call.id].add_done_callback(check)
 
+        if self._has_begun_before(call.id):
+            self._replayed.add(call.id)
         precedence.expect(call.id, was_answered=call.run.finished)
         loop.post_call(call.id, begin)
         if call.id in unwinding.halts:
