@@ -19,7 +19,7 @@ In all but one a replay met something that its turns did not hold, no rule named
 |---|---|---|
 | An order between threads | Every use of a lock or a `SimpleQueue`. One that both the program and a thread with no turns have used is an escape, whichever comes second | What the engine and the standard library lock for themselves |
 | A clock | The native reader, whenever the standard library asks for the present on the program's behalf | The clocks of `threading`, `queue` and `concurrent.futures`, which run only in waits |
-| A collection | The outermost Python frame of each finalizer or weak reference's callback | The engine's own, asyncio's tables of tasks, and a library's `gc.callbacks` |
+| A collection | The outermost Python frame of each finalizer or weak reference's callback | The engine's own, the standard library's tables of tasks and threads, and a library's `gc.callbacks` |
 | A request to the node | Every method of the session | Those that take a turn, and those that enter no history |
 | A ref's future | Where it is made | One that is settled in a turn |
 | An address | As before, by `id` and by a walk through a set | Hashes by number, which every future now has |

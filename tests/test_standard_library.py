@@ -1,10 +1,11 @@
-"""Runs Python's own tests of the modules that a worker patches, inside a task."""
+"""Runs Python's own tests of the modules that a worker patches, inside a task or an actor."""
 
 import asyncio
 import importlib
 import importlib.util
 import io
 import os
+import queue
 import subprocess
 import threading
 import time
@@ -13,6 +14,7 @@ import unittest
 import pytest
 
 import upwell
+from upwell._worker.patching.user_code import origins
 
 # Each module, with the tests that are left out. journal/bugs/R6 says why.
 MODULES = {
@@ -35,6 +37,16 @@ MODULES = {
     "sqlite3": ["test_database_keyword"],
     "tempfile": ["test_unexpected_error"],
     "uuid": [],
+}
+# Those of waiting, which are run in an actor with turns. What is left out needs the main thread or processes, counts
+# the engine's threads, or looks inside a thread that has not ended for the operating system.
+MODULES_OF_WAITING = {
+    "asyncio.test_locks": [],
+    "asyncio.test_queues": [],
+    "concurrent_futures": ["ProcessPool", "test_hang_gh94440"],
+    "queue": [],
+    "threading": ["InterruptMain", "test_main_thread", "test_tstate_lock"],
+    "threading_local": [],
 }
 
 
@@ -66,6 +78,49 @@ def test_a_patched_module_passes_its_own_tests(node, module, tmp_path):
         pytest.skip("this version of Python has no such tests")
     task = upwell.remote(max_calls=1, max_retries=0)(failures_in)
     assert upwell.get(task.remote(module, MODULES[module], tmp_path)) == []
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("module", MODULES_OF_WAITING)
+def test_a_module_of_waiting_passes_its_own_tests_in_turns(node, module, tmp_path):
+    @upwell.remote(num_cpus=0, max_concurrency=2)
+    class Host:
+        def run(self):
+            origins.own_package += tuple(importlib.import_module("test").__path__)  # A library's waits take no turns.
+            return failures_in(module, MODULES_OF_WAITING[module], tmp_path)
+
+    if not importlib.util.find_spec(f"test.test_{module}"):
+        pytest.skip("this Python has no such tests")
+    assert upwell.get(Host.remote().run.remote()) == []
+
+
+def test_waits_in_turns_refuse_and_keep_timeouts_as_pythons_do(node):
+    def error_of(call, *args):
+        try:
+            call(*args)
+        except Exception as error:
+            return type(error)
+
+    def use_waits(_self=None):
+        lock, items, condition = threading.Lock(), queue.SimpleQueue(), threading.Condition()
+        errors = [error_of(lock.acquire, *it) for it in ((False, 1), (True, -2), (True, 1e100), (True, "1"))]
+        errors += [error_of(items.get, True, it) for it in (-1, "1", 0.001)]
+        condition.acquire = lambda: "assigned"
+        (thread := threading.Thread(target=time.sleep, args=[0.01])).start()
+        thread.join()
+        looks = []
+
+        def is_over():
+            looks.append(upwell.get(upwell.remote(num_cpus=0)(lambda: time.sleep(0.1)).remote()))
+            threading.Timer(0.001, lambda: (condition.__enter__(), condition.notify(), condition.release())).start()
+            return len(looks) > 20
+
+        with condition:
+            is_met = condition.wait_for(is_over, 0.3)
+        return errors, condition.acquire(), "stopped" in repr(thread), thread in threading.enumerate(), is_met
+
+    host = upwell.remote(num_cpus=0, max_concurrency=2)(type("Host", (), {"use_waits": use_waits})).remote()
+    assert upwell.get(host.use_waits.remote()) == use_waits()
 
 
 def test_a_command_without_its_words_is_a_type_error(node):

@@ -69,6 +69,8 @@ def run_round(args: argparse.Namespace, seeds: range, cluster: faults.StruckClus
             setting.is_over.set()
     for trial, error in zip(trials, errors := [it.exception() for it in runs], strict=True):
         print(f"WRONG {trial}: {type(error).__name__}: {str(error)[-1500:]}" if error else f"right {trial}", flush=True)
+    if any(errors):
+        print(*(cluster.command(*words) for words in (["list", "actors"], ["list", "tasks"], ["stack"])), flush=True)
     return sum(error is not None for error in errors)
 
 

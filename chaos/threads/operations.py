@@ -423,6 +423,14 @@ class Core:
             seen.append("late")
         return seen
 
+    def s_slow_predicate(self, r: Random) -> object:
+        def is_over() -> bool:
+            self.note(upwell.get(echo.remote(1, 0.01)))
+            return False
+
+        with (condition := threading.Condition()):
+            return condition.wait_for(is_over, 0.02)
+
     def s_threads(self, r: Random) -> object:
         return len(threading.enumerate()) if r.random() < 0.1 else None
 

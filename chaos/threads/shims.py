@@ -7,7 +7,7 @@ from upwell._core.process import process
 
 VARIABLE = "WITHOUT_SHIM"
 _INSTALLERS = {
-    "locks": "_intercept_lock",
+    "locks": "_intercept_lock _keep_time",  # That clock runs in the waits for locks.
     "conditions": "_intercept_conditions",
     "simple_queues": "_intercept_simple_queues",
     "joins": "_intercept_threads",
@@ -25,7 +25,7 @@ def take_away_if_asked() -> None:
         return
     blocking = importlib.import_module("upwell._worker.concurrency.blocking")
     if name in _INSTALLERS:
-        setattr(blocking, _INSTALLERS[name], lambda *_: False)
+        vars(blocking).update(dict.fromkeys(_INSTALLERS[name].split(), lambda *_: False))
     elif name in _REQUESTS:
         blocking.requests._IN_TURNS.pop(name, None)
     else:

@@ -15,11 +15,11 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, _base
-from types import FrameType, SimpleNamespace
+from types import BuiltinMethodType, FrameType, SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
-from upwell._core.recording import after_pause, pause
+from upwell._core.recording import after_pause, pause, site_of
 from upwell._native import hash_by_number
 from upwell._worker.concurrency import own_loops, requests, strangers
 from upwell._worker.effects import clocks
@@ -30,6 +30,10 @@ from upwell._worker.replay.spawning import here
 if TYPE_CHECKING:
     from upwell._worker.concurrency.logical_threads import LogicalThread
     from upwell._worker.concurrency.turns import Turns
+
+_AROUND_USERS_CODE = "wait_for", "as_completed", "map", "result_iterator"
+"""The waits whose time also runs while a predicate does, or whoever takes their items."""
+_WORK = site_of("time spent within a timeout")
 
 
 def intercept(turns: Turns) -> None:
@@ -79,11 +83,14 @@ def _telling(turns: Turns, free: Callable[..., Any]) -> Callable[..., Any]:
 
 def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> None:
     take = kind.acquire
+    new_lock = _thread.allocate_lock if kind is _thread.LockType else kind
 
     def acquire(lock: Any, blocking: bool = True, timeout: float = -1) -> bool:
         logical_thread = here.logical_thread
         if not (request := _point_of(lock, logical_thread, sys._getframe().f_back)) or not logical_thread:
             return take(lock, blocking, timeout)  # type: ignore[no-any-return]
+        if timeout != -1:
+            take(new_lock(), blocking, timeout)  # Python refuses what it would.
         logical_thread.reach(request, may_yield=True)
         try:
             if not logical_thread.part.turns and take(lock, False):
@@ -121,12 +128,18 @@ def _intercept_conditions(turns: Turns) -> None:
     _replace(reentrant, _acquire_restore=acquire_restore, _release_save=_telling(turns, reentrant._release_save))
 
     def of_lock(name: str, default: Any, condition: Any) -> Any:
+        if (own := vars(condition).get(name)) is not None and not isinstance(own, BuiltinMethodType):
+            return own
         return getattr(condition._lock, name, None) or default.__get__(condition)
+
+    def assign(name: str, condition: Any, method: Any = None) -> None:
+        vars(condition)[name] = method
 
     # Each condition has bound these to its lock as it was made, which may have been before they were replaced.
     for name in ("acquire", "release", "_acquire_restore", "_release_save"):
         getter = functools.partial(of_lock, name, vars(threading.Condition).get(name))
-        setattr(threading.Condition, name, property(getter, lambda _condition, _method: None))
+        setter = functools.partial(assign, name)
+        setattr(threading.Condition, name, property(getter, setter, setter))
 
 
 def _intercept_simple_queues(turns: Turns) -> None:
@@ -137,6 +150,9 @@ def _intercept_simple_queues(turns: Turns) -> None:
         logical_thread = here.logical_thread
         if not (request := _point_of(items, logical_thread, sys._getframe().f_back)) or not logical_thread:
             return take(items, block, timeout)
+        if timeout is not None:
+            give(scratch := kind(), None)
+            take(scratch, block, timeout)  # Python refuses what it would.
         logical_thread.reach(request, may_yield=True)
         try:
             logical_thread.wait(items, lambda: not items.empty(), lambda: not items.empty(), timeout if block else 0)
@@ -161,6 +177,11 @@ def _intercept_threads() -> None:
     """A thread has ended when its logical thread has, which the operating system learns a little later."""
     join_for_real, is_alive_for_real = threading.Thread.join, threading.Thread.is_alive
 
+    def finish(thread: threading.Thread) -> None:
+        """It has only its own variables left to free. One from a pickle has never been started."""
+        if here.logical_thread and thread.ident is not None:
+            join_for_real(thread)
+
     def join(thread: threading.Thread, timeout: float | None = None) -> None:
         logical_thread, other = here.logical_thread, getattr(thread, "_upwell_logical_thread", None)
         if other is not None and other.is_over and logical_thread is None:
@@ -170,11 +191,15 @@ def _intercept_threads() -> None:
         logical_thread.reach(users_request(sys._getframe(1)) or True)
         logical_thread.wait(other, lambda: other.is_over, lambda: other.is_over, timeout and max(timeout, 0))
         logical_thread.go_on()
+        return finish(thread) if other.is_over else None
 
     def is_alive(thread: threading.Thread) -> bool:
         logical_thread = getattr(thread, "_upwell_logical_thread", None)
-        # A forked child has no actor, and none of its threads.
-        return not logical_thread.is_over if logical_thread and process.actor else is_alive_for_real(thread)
+        if not (logical_thread and process.actor):  # A forked child has no actor, and none of its threads.
+            return is_alive_for_real(thread)
+        if is_over := logical_thread.is_over:
+            finish(thread)
+        return not is_over
 
     threading.Thread.join, threading.Thread.is_alive = join, is_alive  # type: ignore[assignment, method-assign]
 
@@ -202,8 +227,10 @@ def _keep_time() -> None:
 
 
 def _timeout_clock() -> float:
-    logical_thread = here.logical_thread
-    if logical_thread and not logical_thread.is_pinned and users_request(sys._getframe(1)):
+    logical_thread, asker = here.logical_thread, sys._getframe(1)
+    if logical_thread and not logical_thread.is_pinned and users_request(asker):
+        if asker.f_code.co_name in _AROUND_USERS_CODE:
+            logical_thread.count_work(time.monotonic.at(_WORK))  # type: ignore[attr-defined]
         return logical_thread.waited_s
     clocks.note_timeout()
     return time.monotonic()

@@ -35,6 +35,8 @@ _UNSEEN_CONTAINERS = (
     (ref_futures.__name__, "pending"),
     ("asyncio.tasks", "_all_tasks"),
     ("asyncio.tasks", "_scheduled_tasks"),
+    ("concurrent.futures.thread", "_threads_queues"),
+    ("threading", "_dangling"),
 )
 
 

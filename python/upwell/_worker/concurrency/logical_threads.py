@@ -31,6 +31,8 @@ T = TypeVar("T")
 _LOOK_S = 1.0
 # How long a replay waits for a lock that a loop may be holding outside the turns.
 _LOOSE_TIMEOUT_S = 0.1
+# Less than this is left to add up, since the logs of 0.3.0 have no readings of it.
+_LEAST_WORK_S = 0.01
 _NAME_BYTES = 8
 # How many places each `unrecorded` block has for its sleeps, between two points.
 _BLOCK_DEPTH = 1 << 40
@@ -64,6 +66,8 @@ class LogicalThread:
     halt: Halt | None = None
     """Of the call that it is running, if that is to be unwound."""
     blocked_at = 0.0
+    _unwaited_s: float | None = None
+    """How far a recorded clock was ahead of `waited_s`, when work was last counted."""
     input_log: InputLog | None = None
     """Has its inputs, unless it is a step, which has an input log of its own."""
 
@@ -87,7 +91,7 @@ class LogicalThread:
         self.preempted_at: list[Any] = []
         """Since its last synchronisation point."""
         self.waited_s = 0.0
-        """The clock by which it keeps to timeouts. It runs only in waits, so a replay reads it alike."""
+        """The clock by which it keeps to timeouts. It runs in waits and by `count_work`, so a replay reads it alike."""
         self.deadline: float | None = None
         self.is_ready: Callable[[], bool] | None = None
         """Set while it waits for a lock, a queue or the time."""
@@ -329,6 +333,14 @@ class LogicalThread:
             return before
         self.turns.script.record(READING, self.name, self.point, value)
         return value
+
+    def count_work(self, now_s: float) -> None:
+        """Adds the time since it last did so, by a recorded clock, as far as that was not spent in waits."""
+        work_s = 0.0 if self._unwaited_s is None else now_s - self.waited_s - self._unwaited_s
+        if work_s > _LEAST_WORK_S:
+            self.waited_s += work_s
+        if not 0 < work_s <= _LEAST_WORK_S:
+            self._unwaited_s = now_s - self.waited_s
 
     def foresee(self, kind: type[T]) -> T | None:
         """Its next reading, which it has yet to take."""
