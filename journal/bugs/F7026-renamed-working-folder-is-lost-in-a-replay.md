@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. LOST actor, or an ERROR in place of a result. One ordinary fault: a machine dies. An actor makes a folder on its machine's disk, goes into it, and later renames it, as when a run is given its name. It writes by relative paths. On the next machine its replay raises `FileNotFoundError`, so it dies for good. Right: it goes on, with all its lines. A task fails alike. On a disk that is still there all is right. The control kills nothing.
 
-**Cause, from reading.** The replay calls `_follow_move` ahead of `_make_if_lost` (_worker/effects/files/changes.py:274). That makes an empty folder under the new name, and goes into it. The rename is then made again, which replaces that folder, so the process is left in one that has been removed.
+**Cause.** The replay calls `_follow_move` ahead of `_make_if_lost`. That makes an empty folder under the new name, and goes into it. The rename is then made again, which replaces that folder, so the process is left in one that has been removed.
 
-**Fix.** None yet. The tester proposed: follow the move after it has been made again.
+**Fix.** The replay enters the folder after the move has been made again.
 
 **Test.** `tests/bugs/files/renamed_working_folder_is_lost_in_a_replay.py`.

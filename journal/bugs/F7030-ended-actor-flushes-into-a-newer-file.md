@@ -4,6 +4,6 @@
 
 **Cause, from reading.** The replay opens the path again, and the first write that is not in its log goes to whatever file is there (_worker/effects/files/handles.py).
 
-**Fix.** None yet. The tester proposed: if that is another file than the first opening's, write to one with no name.
+**Fix.** The guess was right. A file is opened again [by its identity](../open-files-by-identity.md). If it has been replaced, the writes go to one with no name, as they did before the fault, and a warning says so.
 
 **Test.** `tests/bugs/files/ended_actor_flushes_into_a_newer_file.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** A replay puts back what a finished command left only if the file's making was on another disk, and here it was on this one.
 
-**Fix.** None yet. The tester proposed: judge each command by the disk on which it ran.
+**Fix.** The guess was wrong. The actor came back from an output snapshot, which had the whole log. But a child's lines are in no stream, so that piece began before 0, and any file seemed to have it already. The stream is now at least as long as the log.
 
 **Test.** `tests/bugs/disks/commands_lines_are_lost_on_return.py`.

@@ -2,8 +2,12 @@
 
 **Found by** a tester of 0.3.0. WRONG answer, in silence. One ordinary fault: a killed worker. An actor reads a data set of 2 MB record by record, from a file that it keeps open. A new version is put in its place by `os.replace`, which is safe for such a reader. Its worker is killed. It then goes on at the same offset in the new file, so one pass mixes two versions. Right: the rest of the old one, or at least an error that names the file. A task fails alike. F5 is of far larger files, and says that the work then fails. The control kills nothing.
 
-**Cause, from reading.** A file of over 1 MB is recorded only once a sixteenth has been read, in the step that opened it. At the first read that is not in the log, `Handle._open_real` (_worker/effects/files/handles.py) opens the path again, and does not compare the inode and birth that the log has.
+**Cause.** A file of over 1 MB is recorded only once a sixteenth has been read, in the step that opened it. At the first read that is not in the log, `Handle._open_real` (_worker/effects/files/handles.py) opens the path again, and does not compare the inode and birth that the log has.
 
-**Fix.** None yet. The tester proposed: compare them, and raise if they differ.
+**Fix.** A file of up to 32 MB that an actor still has open as the opening call ends is recorded whole. Any other is opened again [by its identity](../open-files-by-identity.md), and a read raises `FileNotFoundError` if it has been replaced.
+
+**Cost.** Such a file is stored once for each actor that keeps it open, until its next checkpoint.
+
+**Left.** A task, or an actor with a larger file, gets that error in place of the old contents, unless a snapshot has them.
 
 **Test.** `tests/bugs/files/open_reader_goes_on_in_a_newer_file.py`.

@@ -4,6 +4,6 @@
 
 **Cause, from reading.** A replay makes each change again that the log has for another disk (_worker/replay/disks.py). Nothing notes that an earlier replay has already made it on this one.
 
-**Fix.** None yet. The tester proposed: on a return, set the old file aside and make all of it again.
+**Fix.** The guess was right. A replay that catches up on its old disk first leaves a stamp there, and the next one then makes all again. See [A change of disk](../a-change-of-disk.md).
 
 **Test.** `tests/bugs/sqlite/sqlite_rows_come_twice_on_a_second_return.py`.

@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from upwell._worker.replay import disks, logs, owned, pieces
+from upwell._worker.replay import disks, logs, owned, progress
 
 MINE, NEXT, THEIRS = (struct.pack("<QdffII", 10, at_s, 0, 0, 7, 1) for at_s in (1.1, 1.2, 2.2))
 """All begin with the byte of a newline."""
@@ -45,7 +45,7 @@ def piece_of(path, writes, position=0, inode=0):
 def test_a_write_is_put_back_whole_or_not_at_all(path, earlier, was_interrupted, there, writes, added):
     path.write_bytes(earlier + there)
     if was_interrupted:
-        os.setxattr(path, logs._ATTRIBUTE + "writer", pieces._PROGRESS.pack(0, len(earlier)))
+        os.setxattr(path, logs._ATTRIBUTE + "writer", progress._FIRST.pack(0, len(earlier)))
     inode = 0 if was_interrupted else path.stat().st_ino
     logs._put_back(str(path), logs._Log(), piece_of(path, writes, len(earlier), inode))
     assert path.read_bytes() == earlier + there + added
@@ -59,7 +59,7 @@ def test_anothers_shorter_record_at_the_end_is_not_completed(path):
 
 def test_a_second_recovery_finds_the_first_of_its_writes_behind_anothers(path):
     path.write_bytes(THEIRS + MINE + THEIRS)
-    os.setxattr(path, logs._ATTRIBUTE + "writer", pieces._PROGRESS.pack(0, 0))
+    os.setxattr(path, logs._ATTRIBUTE + "writer", progress._FIRST.pack(0, 0))
     logs._put_back(str(path), logs._Log(), piece_of(path, [MINE, NEXT], 64))
     assert path.read_bytes() == THEIRS + MINE + THEIRS + NEXT
 

@@ -1,4 +1,4 @@
-# Bug F7022: open.
+# Bug F7022: fixed.
 """LOST and WRONG data, in silence. One ordinary fault: a killed worker. An actor opens `latest/log`, where `latest`
 is a symbolic link to its run's folder. The next run then points `latest` at its own. The actor's worker is killed.
 Its later lines go to the new run's log. Right: they go to its own, as with no fault. A task fails alike, on any

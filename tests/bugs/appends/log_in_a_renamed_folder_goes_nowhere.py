@@ -1,4 +1,4 @@
-# Bug F7021: open.
+# Bug F7021: fixed.
 """LOST data, in silence. One ordinary fault: a killed worker. An actor's constructor makes its run's folder under a
 draft name, opens its log there, and renames the folder. Its worker is killed before its first snapshot. No line that
 it writes from then on reaches the log, though each call succeeds. Right: all lines. It is so on any disk, for a task

@@ -1,4 +1,4 @@
-# Bug F7053: open.
+# Bug F7053: fixed.
 """ERROR in place of a result, or lines in the wrong file. One ordinary fault: a killed worker. An actor keeps a log
 open in its run's folder. The driver renames that folder, as when a run is given its name. The actor's worker is
 killed. Each later write raises `FileNotFoundError`. Right: the lines go to the log, as with no fault. If only the

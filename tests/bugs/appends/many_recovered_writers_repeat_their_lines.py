@@ -1,4 +1,4 @@
-# Bug F7048: open.
+# Bug F7048: fixed.
 """TWICE, in silence. Two ordinary faults: a machine dies, and the recovered workers are killed ahead of a
 checkpoint. Eighty actors append to their machine's one trace, as the main job's do. After the second fault, all
 lines of each actor beyond about the sixtieth are there twice. Right: each line once. B5950's page admits it ("Not

@@ -1,4 +1,4 @@
-# Bug F7027: open.
+# Bug F7027: fixed.
 """LOST data. One ordinary fault: a machine dies. An actor makes a file on its machine's disk by appending to it, and
 later copies a longer one over it, as when a log is restored. It gets a snapshot, and is recovered on another
 machine. The file there has only what was appended at first, and a warning calls it "another file". Right: what was

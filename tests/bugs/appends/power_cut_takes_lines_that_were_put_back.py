@@ -1,4 +1,4 @@
-# Bug F7035: open.
+# Bug F7035: fixed.
 """LOST data, in silence. Two ordinary faults: a machine dies, and the next one loses power within about 30 s. An
 actor has appended 50 lines to a local log, and is recovered on another machine, which puts them back and answers a
 call. Power fails there. After the next recovery the log is empty, and the actor reads that. Right: all 50 lines.

@@ -1,4 +1,4 @@
-# Bug F7047: open.
+# Bug F7047: fixed.
 """TWICE, silent; one death. Trials of a sweep are tasks that log to TensorBoard. One runs in a worker that has had
 an earlier trial, and its node dies. The replay begins a second event file in the trial's folder, and writes every
 point again. Nothing warns. Right: one file, with each point once, as for the first trial of a worker (`--first`).

@@ -1,4 +1,4 @@
-# Bug F7039: open.
+# Bug F7039: fixed.
 """LOST data. Two ordinary faults: a machine dies and comes back, and the work returns to it. An actor appends to a
 file on its machine's disk, by a command for each line. It is recovered on a second machine, appends more, and is
 then recovered on the first again. The file lacks the lines from the second machine. Right: it has all four. The

@@ -1,4 +1,4 @@
-# Bug F7029: open.
+# Bug F7029: fixed.
 """LOST data, in silence. One ordinary fault: a machine dies. One actor clones its trial's folder by
 `shutil.copytree`, as population-based training does, and goes on appending to the clone's progress file. Another
 appends through a link called `latest`. Both are recovered on another machine, and their files there lack rows.

@@ -1,4 +1,4 @@
-# Bug F7037: open.
+# Bug F7037: fixed.
 """LOST data, in silence. Two ordinary faults: a machine dies and comes back, and the work returns to it. An actor
 opens a file by "w" on its machine's disk. It is recovered on a second machine, where it writes the rest and closes
 the file. It has no snapshot yet. It is then recovered on the first machine again. The file has only what was written

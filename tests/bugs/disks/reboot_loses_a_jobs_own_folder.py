@@ -1,4 +1,4 @@
-# Bug F7032: open.
+# Bug F7032: fixed.
 """LOST files and an ERROR that ends a job, after one ordinary fault. A job with `--working-dir` makes `runs/` by a
 relative path, as Hydra and TensorBoard do by default. The machine restarts: `down`, then /tmp is emptied as Ubuntu
 does at boot, then `up`. Seen: the job's copy is unpacked again without `runs/`, and its next write raises

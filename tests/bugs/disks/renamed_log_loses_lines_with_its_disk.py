@@ -1,4 +1,4 @@
-# Bug F7028: open.
+# Bug F7028: fixed.
 """LOST data, in silence. One ordinary fault: a machine dies. An actor appends to a log on its machine's disk,
 renames it while it is open, and goes on appending. It is recovered on another machine. The log there lacks lines
 from after the rename, and the actor reads that. Right: all of them. B5802's page says "Lost disks were not tried". A

@@ -1,4 +1,4 @@
-# Bug F7036: open.
+# Bug F7036: fixed.
 """LOST data, in silence. Two ordinary faults: a machine dies, and later the worker is killed. An actor rotates its
 log by copying and truncating it, on its machine's disk. It has no snapshot yet. It is recovered on another machine,
 logs more, and then its worker is killed. The copy now has the later lines, and the first ones are nowhere. Right:

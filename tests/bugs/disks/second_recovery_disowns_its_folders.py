@@ -1,4 +1,4 @@
-# Bug F7046: open.
+# Bug F7046: fixed.
 """WRONG files and an ERROR, with a false warning. Two ordinary faults: a machine dies, and later the worker is
 killed. An actor writes each checkpoint into a new folder, and renames that to `best`. It has no snapshot yet. It is
 recovered on another machine, and then its worker is killed. Its own `best` is now called "another file". Each later

@@ -1,4 +1,4 @@
-# Bug F7045: open.
+# Bug F7045: fixed.
 """WRONG file, with a false warning. Two ordinary faults: a machine dies, and later the worker is killed. An actor
 saves its checkpoint in the usual way: `NamedTemporaryFile`, then `os.replace`. It has no snapshot yet. It is
 recovered on another machine, and then its worker is killed. From then on `model` stays as it was, for the actor's

@@ -1,4 +1,4 @@
-# Bug F7049: open.
+# Bug F7049: fixed.
 """TWICE and WRONG, in silence. Two ordinary faults: a machine dies, and later the worker is killed. An actor logs
 through a `RotatingFileHandler` on its machine's disk, and has no snapshot yet. It is recovered on another machine,
 where the log is rotated. Then its worker is killed. The new log is given the first machine's lines again, after its

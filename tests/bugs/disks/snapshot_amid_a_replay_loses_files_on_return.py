@@ -1,4 +1,4 @@
-# Bug F7038: open.
+# Bug F7038: fixed.
 """LOST data, in silence. Two ordinary faults: a machine dies and comes back, and the work returns to it. An actor
 makes a folder on its machine's disk, works, and then writes a file there. On a second machine it gets a snapshot
 amid its replay, ahead of that write, and none later. Back on the first machine the file is gone. Right: it is there.

@@ -1,4 +1,4 @@
-# Bug F7030: open.
+# Bug F7030: fixed.
 """LOST data, in silence. One ordinary fault: a machine dies. An actor has a file open, with a line in its buffer.
 The driver puts a new file at that path, by `os.replace`. The actor's machine dies, and its handle is dropped. Its
 recovery writes the buffered line over the start of the new file. Right: the new file is untouched, as it is with no

@@ -1,4 +1,4 @@
-# Bug F7020: open.
+# Bug F7020: fixed.
 """LOST data, in silence. One ordinary fault: a killed worker. An actor has written and flushed a file that it opened
 by "w", and still has it open. The driver writes the file anew, in place. The actor's worker is killed, and it later
 closes the file. Its old bytes are then written over the new ones. Right: the driver's version. A task fails alike. A

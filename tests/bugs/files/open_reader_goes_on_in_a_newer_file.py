@@ -1,4 +1,4 @@
-# Bug F7042: open.
+# Bug F7042: fixed.
 """WRONG answer, in silence. One ordinary fault: a killed worker. An actor reads a data set of 2 MB record by record,
 from a file that it keeps open. A new version is put in its place by `os.replace`, which is safe for such a reader.
 Its worker is killed. It then goes on at the same offset in the new file, so one pass mixes two versions. Right: the

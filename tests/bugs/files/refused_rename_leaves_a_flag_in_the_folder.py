@@ -1,4 +1,4 @@
-# Bug F7044: open.
+# Bug F7044: fixed.
 """WRONG answer, in silence. One ordinary fault: a machine dies. A task makes a folder on its machine's disk, and
 tries to rename it. That is refused, as the name is taken, and the task keeps its folder. It is recovered on another
 machine. Its listing there has an empty file `.upwell-...`, which stays for good. So a count of the entries is wrong,

@@ -1,4 +1,4 @@
-# Bug F7026: open.
+# Bug F7026: fixed.
 """LOST actor, or an ERROR in place of a result. One ordinary fault: a machine dies. An actor makes a folder on its
 machine's disk, goes into it, and later renames it, as when a run is given its name. It writes by relative paths. On
 the next machine its replay raises `FileNotFoundError`, so it dies for good. Right: it goes on, with all its lines. A

@@ -1,4 +1,4 @@
-# Bug F7043: open.
+# Bug F7043: fixed.
 """WRONG files, and then an ERROR. One ordinary fault: a killed worker. An actor's first call makes the folder
 `current`, its second uses a `TemporaryDirectory` in that, and its third renames `current`. Its worker is killed. An
 empty `current` is back, so the next `os.mkdir` of it raises `FileExistsError`. Right: it is gone. A folder that was

@@ -1,4 +1,4 @@
-# Bug F7025: open.
+# Bug F7025: fixed.
 """LOST data, in silence. One ordinary fault: a killed worker. An actor's call works in a `TemporaryDirectory`, in
 which `out` is a symbolic link to the results, and writes `out/best`. A later call writes a better one straight to
 the results. Its worker is killed. `best` is then the first one again. Right: the later one. A task fails alike, on

@@ -1,4 +1,4 @@
-# Bug F7023: open.
+# Bug F7023: fixed.
 """LOST data, in silence. One ordinary fault: a killed worker. An actor has a file open by "w" when its snapshot is
 taken. It then renames the file's folder. Its worker is killed. No line that it writes from then on reaches the file.
 Right: all lines. A task with a savepoint fails alike, on any disk. With "a" all is right. It looks like

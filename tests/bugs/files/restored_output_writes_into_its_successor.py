@@ -1,4 +1,4 @@
-# Bug F7024: open.
+# Bug F7024: fixed.
 """LOST and WRONG data, in silence. One ordinary fault: a killed worker. An actor has a file open by "w" when its
 snapshot is taken. It then renames it, writes on, and makes a new file under the old name. Its worker is killed. The
 lines that it wrote and writes to the first file now land in the new one, over its contents. Right: each file has its

@@ -1,4 +1,4 @@
-# Bug F7019: open.
+# Bug F7019: fixed.
 """LOST data, in silence. One ordinary fault: a killed worker. An actor writes a table with `np.savetxt`, and then
 appends rows to it. Its worker is killed. The file then has only the first row. Right: all four. A task and a script
 fail alike, on any disk. So does a file that was later rewritten (it has the old table again) or renamed (the old

@@ -1,4 +1,4 @@
-# Bug F7052: open.
+# Bug F7052: fixed.
 """ERROR in place of a result. No fault, and default settings. The case needs `bindfs`. An actor writes each episode
 into a folder of its own on a shared disk, closes the file, and removes that folder. Now and then `shutil.rmtree`
 raises "Directory not empty". Right: it never does. A task with savepoints fails alike. The disk here is FUSE. Like

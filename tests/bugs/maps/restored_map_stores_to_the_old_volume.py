@@ -1,4 +1,4 @@
-# Bug F7033: open.
+# Bug F7033: fixed.
 """An actor maps a 24 MB file on its node's own volume. The node dies. From then on its stores go to the dead node's
 volume. Takes: one death, or a drain. The layout: containers of one host, each with `data` mounted, and with its own
 `data/nodeN` mounted at `data/local`. Seen: the file is put back on the new volume, but the map is of the old one.

@@ -1,4 +1,4 @@
-# Bug F7034: open.
+# Bug F7034: fixed.
 """An actor maps a 24 MB file on its machine's own disk. The machine dies. The actor then maps somebody else's file,
 and writes over it. Takes: one death, on disks that keep no dates of birth, where a file under the same parent folder
 on the new machine has the same inode number. Disks that were made alike give out the same numbers: here both files

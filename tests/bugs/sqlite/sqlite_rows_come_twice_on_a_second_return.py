@@ -1,4 +1,4 @@
-# Bug F7050: open.
+# Bug F7050: fixed.
 """TWICE. Four ordinary faults, one at a time: an actor moves to and fro between two machines, which keep their
 disks. An actor commits rows to SQLite on its machine's disk. On its second return to the first machine, the rows
 from its first stay on the second are there twice: 0 1 2 3 4 5 2 3 6 7. Right: 0 to 7, once each. The control has

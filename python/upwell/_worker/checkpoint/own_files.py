@@ -28,9 +28,11 @@ from upwell._worker.replay import (
     disks,
     logs,
     lost_folders,
+    made,
     native_reads,
     owned,
     twins,
+    volumes,
 )
 
 if TYPE_CHECKING:
@@ -80,6 +82,9 @@ class Saved(NamedTuple):
     """What the work item has been told of those that are carried."""
     contested: dict[str, disks.Disk] | None = None
     """See `contested_files.known`."""
+    stay: volumes.Stay | None = None
+    plain_logs: frozenset[str] | None = None
+    """See `owned.plain_logs`. Until format 39, all that are in `appended` were taken for such."""
 
 
 class Outcome(NamedTuple):
@@ -144,6 +149,7 @@ _former: list[_Stamp] = []
 _mounts: dict[str, disks.Disk] = {}
 """As of the last checkpoint."""
 _inodes: dict[str, former_inodes.Identity] = {}
+_stay: volumes.Stay | None = None
 """Likewise."""
 _refused: tuple[int, float] | None = None
 """The size of the last files that found no room, and until when that is taken to hold."""
@@ -151,8 +157,8 @@ _is_alone: tuple[bool, float] | None = None
 
 
 def end_task() -> None:
-    global _chain, _refused
-    _chain = _refused = None
+    global _chain, _refused, _stay
+    _chain = _refused = _stay = None
     _former.clear()
     _inodes.clear()
 
@@ -163,9 +169,9 @@ def refs() -> list[ObjectRef[bytes]]:
 
 
 def save() -> Saved | None:
-    global _chain, _mounts, _inodes
+    global _chain, _mounts, _inodes, _stay
     with unrecorded(), native_reads.unseen():
-        _inodes = {}
+        _inodes, _stay = {}, None
         if OwnFiles.is_empty() and not owned.folders and logs.is_empty() and not lost_folders.stocked:
             _chain = None
             return None
@@ -176,7 +182,8 @@ def save() -> Saved | None:
         if chain is None or chain.work_item != owned.work_item_name() or chain.is_wasteful():
             chain = _Chain()
         private = {point: disk if _is_private(point, disk) else () for point, disk in _mounts.items()}
-        OwnFiles.look({point: bool(disk) for point, disk in private.items()}, temporary)
+        at_risk = {point: bool(disk) for point, disk in private.items()} | dict.fromkeys(disks.working_copies(), True)
+        OwnFiles.look(at_risk, temporary)
         _extend(chain)
         lines = logs.save(lambda path: bool(disks.disk_among(private, disks.place_of(path))))
         _mark(chain.work_item, (carried := set(OwnFiles.carried())) - chain.marked - appended.keys())
@@ -186,6 +193,9 @@ def save() -> Saved | None:
 
         folders_at_risk = tuple(filter(is_at_risk, map(os.path.realpath, list(owned.folders))))
         stocked = {it: stock for it, stock in lost_folders.stocked.copy().items() if is_at_risk(it)}
+        if volumes.take_news():  # A replay syncs nothing that it makes again, and may have moved it since.
+            made.note_open(carried)
+        _stay = volumes.save(_mounts, folders_at_risk)
         if not (carried or lines or folders_at_risk or stocked):
             return None
         chain.marked, owned.life = carried, owned.life or os.urandom(4).hex()
@@ -212,6 +222,8 @@ def save() -> Saved | None:
             working_folder=lost_folders.working_folder_within(stocked),
             inodes=_inodes,
             contested=dict(contested_files.known),
+            stay=_stay,
+            plain_logs=frozenset(owned.plain_logs),
         )
 
 
@@ -257,6 +269,7 @@ def _disown_shared_logs() -> dict[str, int]:
         child_changes.note_logs()  # A child may have added more since.
         if path in owned.appended and size_bytes > owned.appended[path] + handles.appended_bytes(path):
             del owned.appended[path]
+            owned.plain_logs.discard(path)
             OwnFiles.remove(path)
             owned.unmark(path)
     return dict(owned.appended)
@@ -281,6 +294,7 @@ def _is_private(point: str, disk: disks.Disk) -> bool:
 
 def put_back(saved: Saved) -> Outcome:
     """Before anything of the work item's runs, or has a file opened for it."""
+    global _stay
 
     def links() -> Iterator[bytes]:
         yield from (contents.fetch(adopt(link)) for link in saved.links)
@@ -290,8 +304,10 @@ def put_back(saved: Saved) -> Outcome:
         if saved.tracker:
             segments.end_tracker(*saved.tracker)
         owned.displaced.clear()
+        _stay = saved.stay or volumes.Stay(saved.mounts, saved.folders)
+        saved = saved._replace(appended={disks.real_path(path): size for path, size in saved.appended.items()})
         listing = {path: entry for link in links() for path, entry in OwnFiles.entries(link)}
-        restore = _Restore(saved, {path: entry for path, entry in sorted(listing.items()) if entry})
+        restore = _Restore(saved, _stay, {path: entry for path, entry in sorted(listing.items()) if entry})
         try:
             restore.set_aside_stale()
             restore.make_places()
@@ -301,6 +317,7 @@ def put_back(saved: Saved) -> Outcome:
             logs.load(saved.logs or {})
             lost_folders.load(saved.stocked or {}, saved.working_folder)
             owned.life = saved.life
+            owned.plain_logs.update(restore.plain_logs)
             _inodes.update(saved.inodes or {})
             contested_files.known.update(saved.contested or {})
             twins.listed.update(saved.listed or {})
@@ -313,8 +330,13 @@ def put_back(saved: Saved) -> Outcome:
 
 
 class _Restore:
-    def __init__(self, saved: Saved, listing: dict[str, FileEntry]) -> None:
+    def __init__(self, saved: Saved, stay: volumes.Stay, listing: dict[str, FileEntry]) -> None:
         self._saved, self._listing = saved, listing
+        self.plain_logs = frozenset(saved.appended) if saved.plain_logs is None else saved.plain_logs
+        self._stamped = {it for it in saved.mounts.values() if it and stay.is_stamped(it, saved.work_item)}
+        if disks.is_debugging():
+            self._stamped.clear()
+        owned.starts_over |= bool(self._stamped)
         self._made: dict[str, str] = {}
         """By the path that it had, where each is made again."""
         self._in_place: set[str] = set()
@@ -335,10 +357,14 @@ class _Restore:
         in_use |= {str(folder) for path in in_use for folder in PurePath(path).parents}
         for folder in {*self._saved.folders, *own}:
             within = os.path.join(folder, "*")
-            if disks.is_folder(folder) and disks.is_lost(within, disks.disk_among(self._saved.mounts, within)):
+            if disks.is_folder(folder) and self._is_on_another_disk(within):
                 for path in {os.path.join(folder, name) for name in _names_in(folder)} - in_use:
                     if not owned.is_hidden(path) and self._is_all_its_own(path):
                         owned.set_aside(path, self._saved.work_item, self._listing)
+
+    def _is_on_another_disk(self, path: str) -> bool:
+        """Or on one that may as well be, since a replay has been catching up there."""
+        return (disk := disks.disk_among(self._saved.mounts, path)) in self._stamped or disks.is_lost(path, disk)
 
     def _is_all_its_own(self, path: str) -> bool:
         within = (os.path.join(folder, name) for folder, *names in os.walk(path) for name in itertools.chain(*names))
@@ -350,10 +376,23 @@ class _Restore:
         for path, entry in self._listing.items():
             segments.take_back(path, entry.inode, entry.born_ns)
             found = _stamp_of(self._place_for(path))
-            if found and found[:2] == (entry.inode, entry.born_ns) and not self._is_in_clone(path, entry, found):
+            is_same = found and found[:2] == (entry.inode, entry.born_ns) and not self._is_in_clone(path, entry, found)
+            if is_same and not self._may_be_ahead(path, entry):
                 self._in_place.add(path)
             elif self._is_lost(path, entry, is_absent=found is None):
                 self._make(path, entry, found)
+
+    def _may_be_ahead(self, path: str, entry: FileEntry) -> bool:
+        is_stamped = bool(self._stamped) and disks.disk_among(self._saved.mounts, path) in self._stamped
+        is_own_file = is_stamped and stat.S_ISREG(entry.mode) and owned.is_marked(path, self._saved.work_item)
+        return is_own_file and not self._is_shared_log(path)
+
+    def _is_shared_log(self, path: str) -> bool:
+        """Whether others may have added to what is here, even if it was the work item's own."""
+        if path not in self._saved.appended or path in self._saved.unique:
+            return False
+        is_plain = path in self.plain_logs and (self._saved.plain_logs is None or owned.was_plain_log(path))
+        return is_plain or not owned.is_marked(path, self._saved.work_item)
 
     def _is_in_clone(self, path: str, entry: FileEntry, found: _Stamp) -> bool:
         """Disks that were made from one image have the same inodes."""
@@ -370,12 +409,14 @@ class _Restore:
         folder = os.path.dirname(path)
         if disks.is_debugging():  # With a private view of the disks, it is given what it would otherwise miss.
             return is_absent and not disks.is_guarded and not segments.is_segment(path)
-        if folder in self._made or disks.is_lost(path, disks.disk_among(self._saved.mounts, path)):
+        if folder in self._made or self._is_on_another_disk(path):
             return True
         if self._was_set_aside(path, entry):
             return True
         if entry.is_mapped:
             return is_absent or segments.is_segment(path)
+        if is_absent and disks.is_unpacked_since(path, entry.born_ns):
+            return True
         return is_absent and folder in self._saved.temporary and disks.is_emptied(folder, entry.born_ns)
 
     def _was_set_aside(self, path: str, entry: FileEntry) -> bool:
@@ -387,8 +428,8 @@ class _Restore:
 
     def _make(self, path: str, entry: FileEntry, found: _Stamp | None) -> None:
         is_folder = stat.S_ISDIR(entry.mode)
-        if found and path in self._saved.appended and path not in self._saved.unique:
-            self._logs.add(path)  # Others may have added to it, even if it was the work item's own.
+        if found and self._is_shared_log(path):
+            self._logs.add(path)
         elif found and self._is_left_over(path, found, is_folder=is_folder):
             owned.set_aside(path, self._saved.work_item)
         elif (
@@ -434,19 +475,21 @@ class _Restore:
     def finish(self) -> Outcome:
         for path, draft in self.drafts.items():
             owned.mark(draft, self._saved.work_item, path)
+            if path in self.plain_logs:
+                owned.mark_as_plain_log(draft, path)
             disks.flush(draft)
         for path in (*self.drafts, *self._links):
             self._name(path, self.drafts[self._links.get(path, path)])
         for draft in self.drafts.values():
             os.remove(draft)
         self._set_dates()
-        made = list(self._made.values())
-        OwnFiles.sync([os.path.dirname(place) for place in made])
+        places = list(self._made.values())
+        OwnFiles.sync([os.path.dirname(place) for place in places])
         left = [_stamp(self._listing[path]) for path in self.drafts]
         former, displaced = [*self._saved.former, *left][-_MAX_FORMER_FILES:], self._saved.displaced | owned.displaced
-        in_place = {path: self._saved.paths.get(path, False) for path in (*self._in_place, *made)}
+        in_place = {path: self._saved.paths.get(path, False) for path in (*self._in_place, *places)}
         unique, appended = self._saved.unique, self._saved.appended
-        return Outcome(made, displaced, self._newly_displaced, in_place, unique, appended, former, owned.starts_over)
+        return Outcome(places, displaced, self._newly_displaced, in_place, unique, appended, former, owned.starts_over)
 
     def _name(self, path: str, draft: str) -> None:
         if path in self._logs:
@@ -535,6 +578,9 @@ def go_on(outcome: Outcome | None) -> None:
                 OwnFiles.remove(path)
         for noted in owned.rebuilt, owned.displaced, maps.put_back:
             noted.clear()
+        owned.begin_recovery()
+        if _stay:
+            volumes.resume(_stay, owned.work_item_name())
         OwnFiles.set_displaced(outcome.displaced if outcome else {})
         OwnFiles.set_rebuilt(outcome.rebuilt if outcome else [])
         if outcome is None:

@@ -11,13 +11,14 @@ import errno
 import functools
 import os
 import shutil
+import sys
 import time
 import zlib
 from collections.abc import Iterable
 from os import close, fstat, fsync, listdir, lstat, stat, statvfs
 from os import open as open_for_real
 from pathlib import PurePath
-from stat import S_ISDIR, S_ISREG
+from stat import S_ISDIR, S_ISLNK, S_ISREG
 
 from upwell._core import procfs
 from upwell._core.process import process
@@ -41,6 +42,8 @@ _LOCAL = *_MOVABLE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
 _PUT_BACK = "user.upwell.put_back"
+_REFUSED = (False,)
+"""The entry that takes back a removal's."""
 _LABEL = "user.upwell.disk"
 _MAX_FORMER_LABELS = 64
 _CLOCK_OF_FILES = 5
@@ -55,6 +58,8 @@ _creations: dict[str, tuple[int, bool, bytes | None]] = {}
 """By path, the site at which its removal is to be noted, whether it is temporary, and the step that made it."""
 _remade: dict[str, str] = {}
 """Each with its flag."""
+_props: dict[str, set[str]] = {}
+"""By scratch, the folders that have been put back only to hold it."""
 _put_back: set[str] = set()
 _former_labels: dict[int, list[int]] = {}
 """Of each volume, by its present one."""
@@ -183,6 +188,22 @@ def _real_paths(*paths: str) -> list[str]:
         return sorted(set(map(os.path.realpath, paths)))
 
 
+def working_copies() -> list[str]:
+    """The folders into which this worker has unpacked a job's files. They lie in a temporary one."""
+    unpacker = sys.modules.get("upwell._worker.startup.packages")  # Its imports are slow, and few programs need them.
+    return [real_path(str(it)) for it in unpacker.folders()] if unpacker else []
+
+
+def working_copy_with(place: str) -> str | None:
+    return next((it for it in working_copies() if place.startswith(it + os.sep)), None)
+
+
+def is_unpacked_since(place: str, born_ns: int) -> bool:
+    """Whether it was in a working copy that has been cleaned away since it was made."""
+    copy = working_copy_with(place)
+    return copy is not None and (birth_of(copy) or 0) > born_ns
+
+
 def is_emptied(folder: str, since_ns: int) -> bool:
     """Whether a temporary folder has nothing left from before then. If it has, a file that has gone was taken."""
     with unrecorded(), contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
@@ -228,6 +249,12 @@ def place_of(path: str) -> str:
         return os.path.join(os.path.realpath(folder), name)
 
 
+def real_path(path: str) -> str:
+    """Through its own link too, if it is one."""
+    with unrecorded():
+        return os.path.realpath(path)
+
+
 def is_lost(path: str, disk: Disk) -> bool:
     """Whether a logged change to this path, which was then on that disk, must be made again."""
     return is_remade(path) or is_another(path, disk)
@@ -254,7 +281,8 @@ def remade() -> dict[str, str]:
 
 
 def is_remade(path: str) -> bool:
-    return _is_within(path, _remade.copy())
+    """By where it really lies. What is behind a link in scratch is no scratch."""
+    return bool(_remade) and _is_within(place_of(path), _remade.copy())
 
 
 def _is_within(path: str, others: Iterable[str]) -> bool:
@@ -262,14 +290,17 @@ def _is_within(path: str, others: Iterable[str]) -> bool:
 
 
 @exempted
-def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
-    path, site = os.path.normpath(path), site_of("removal", token)
+def note_creation(path: str, token: int, disk: Disk, *, is_logged: bool, is_temporary: bool = False) -> None:
+    path, site = place_of(path), site_of("removal", token)
     step = input_stream.step if (input_stream := Recorder.input_stream()) else None
     _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1], step
     if len(_creations) > _MAX_CREATIONS:
         _creations.pop(next(iter(_creations.copy())), None)
-    if is_logged and recall(site) and not is_remade(path):
-        _begin_to_remake(path)
+    is_scratch = False
+    while is_logged and (past := recall(site)):
+        is_scratch = past != _REFUSED
+    if is_scratch and not is_remade(path):
+        _begin_to_remake(path, disk)
 
 
 def creations_of(step: bytes) -> dict[str, bool]:
@@ -277,7 +308,7 @@ def creations_of(step: bytes) -> dict[str, bool]:
     return {path: is_temporary for path, (_, is_temporary, maker) in _creations.copy().items() if maker == step}
 
 
-def _begin_to_remake(path: str) -> None:
+def _begin_to_remake(path: str, disk: Disk) -> None:
     """Unless the name is another file's by now. An empty *flag* beside it tells the next replay that it is not."""
     work_item = process.actor.id if process.actor else (input_stream := Recorder.input_stream()) and input_stream.step
     flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(work_item, path):x}")
@@ -288,23 +319,43 @@ def _begin_to_remake(path: str) -> None:
         _remade[path] = flag
         with contextlib.suppress(OSError):
             if not is_guarded:
+                if not is_another(path, disk):  # They have been removed since. On another disk they were never there.
+                    _prop_up(path)
                 close(open_for_real(flag, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600))
+
+
+def _prop_up(path: str) -> None:
+    if folders := [it for it in absent(os.path.dirname(path)) if it not in _put_back]:
+        with unrecorded():
+            os.makedirs(folders[-1], exist_ok=True)
+        note_put_back(folders)
+        _props[path] = set(folders)
 
 
 @exempted
 def note_removal(path: str, *, is_move: bool) -> None:
-    """Before it is made. Others may write to the name of a file that is moved, unless that is a temporary one."""
-    site, is_temporary, _ = _creations.pop(os.path.normpath(path), (0, False, None))
+    """Before it is tried. Others may write to the name of a file that is moved, unless that is a temporary one."""
+    site, is_temporary, _ = _creations.get(place_of(path), (0, False, None))
     if site and (is_temporary or not is_move or is_folder(path)):
         record(site, None)
 
 
+@exempted
+def note_refusal(path: str) -> None:
+    """Of a removal or a move, ahead of its outcome. So what it was for is no scratch after all."""
+    if site := _creations.get(place_of(path), (0,))[0]:
+        record(site, *_REFUSED)
+
+
 def forget(path: str) -> None:
     """A replay has come to its removal."""
-    _creations.pop(os.path.normpath(path), None)
-    for each in [each for each in _remade.copy() if _is_within(each, [os.path.normpath(path)])]:
+    site = _creations.pop(place := place_of(path), (0,))[0]
+    while site and recall(site):  # Until these have been read, the log does not count as replayed.
+        pass
+    for each in [each for each in _remade.copy() if _is_within(each, [place])]:
         with unrecorded(), contextlib.suppress(OSError, KeyError):
             os.remove(_remade.pop(each))
+            take_away_empty(_props.pop(each))
 
 
 @exempted
@@ -320,6 +371,12 @@ def missing_folders(path: str) -> tuple[str, ...]:
     """Those above it."""
     folder = os.path.dirname(os.path.normpath(path))
     return () if not folder or exists(folder) else (*missing_folders(folder), folder)
+
+
+def is_link(path: str) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return S_ISLNK(lstat(path).st_mode)
+    return False
 
 
 def is_folder(path: str) -> bool:

@@ -2,7 +2,8 @@
 
 Its appends to one path are a *stream* of pieces. A recovery on another disk adds those that are missing to the log
 there, if that is its own or one that it has written to before. A replay also adds them to one that a recovery has
-begun. An attribute of the file says how much of the stream it has been given, so a second recovery adds nothing twice.
+begun. Its `Progress` says how much of the stream it has been given, so a second recovery adds nothing twice.
+A file of its own that is no plain log needs none of this, and is made again as any other.
 
 Any other log is that machine's own, and is given only new lines. The work item is then *apart* from it, and reads a
 hidden file that has its earlier lines and then that log's. But a log that an actor has had to itself, and reads, is
@@ -26,8 +27,9 @@ from typing import NamedTuple
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._native import AppendRun, ObjectRef, OwnFiles, Recorder, adopt
-from upwell._worker.replay import contents, disks, owned, pieces, races, rebuilding
+from upwell._worker.replay import contents, disks, made, owned, pieces, races, rebuilding
 from upwell._worker.replay.pieces import Doubt, History, Piece
+from upwell._worker.replay.progress import Progress
 
 _ATTRIBUTE = "user.upwell.lines."
 _INLINE_BYTES, _JOINED_BYTES = 16 << 10, 2 << 10
@@ -65,6 +67,8 @@ class _Log:
     made_inode: int = 0
     """Of the file that this recovery has begun. One that has been removed may have had the same."""
     history: History = dataclasses.field(default_factory=History)
+    searched: dict[int, int] = dataclasses.field(default_factory=dict)
+    """See `Progress.given_bytes`."""
 
     def forget(self) -> None:
         self.batches, self.pieces, self.is_apart, self.shown_bytes = [], [], False, None
@@ -173,7 +177,8 @@ def _log_in(path: str, inode: int) -> _Log:
 
 
 def note_removal(path: str) -> None:
-    if log := _all().get(os.path.normpath(path)):
+    within = disks.place_of(path) + os.sep if _all() else ""
+    for log in [log for each, log in _logs.copy().items() if (each + os.sep).startswith(within)]:
         log.forget()
         log.history.homes = {}
 
@@ -224,16 +229,18 @@ def _put_back(path: str, log: _Log, piece: Piece, *, may_join: bool = True) -> i
             is_new = inode == log.made_inode
             is_same = not is_new and _is_in_same_file(path, inode, piece)
             is_former = is_same or (not piece.position and owned.is_marked(path, owned.work_item_name()))
+            progress = Progress(file, name, owned.hidden_name(path, f"{owned.work_item_name()}-1"))
             if log.inode != inode:
-                names = _attributes_of(path)
-                is_open = name in names or (may_join and (is_new or _ATTRIBUTE in names))
+                is_open = progress.has_any() or (may_join and (is_new or _ATTRIBUTE in _attributes_of(path)))
                 log.inode, log.is_apart = (
                     inode,
                     not (is_former or is_open or OwnFiles.has(path) or disks.is_remade(path)),
                 )
             if log.is_apart or (is_same and not piece.is_exact):
                 return None
-            done_bytes = max(pieces.given_bytes(file, name, piece), pieces.found_bytes(file, piece) if is_former else 0)
+            done_bytes = max(
+                progress.given_bytes(piece, log.searched), pieces.found_bytes(file, piece) if is_former else 0
+            )
             if not (is_new or is_same):
                 done_bytes = max(done_bytes, log.history.left_bytes(path, inode, piece))
                 done_bytes = log.history.settle_doubt(file, path, piece, done_bytes)
@@ -241,12 +248,13 @@ def _put_back(path: str, log: _Log, piece: Piece, *, may_join: bool = True) -> i
                 return None
             sure_bytes = piece.bytes_before(piece.start + done_bytes)
             position = file.seek(0, os.SEEK_END) - (done_bytes - sure_bytes)
-            pieces.note_progress(file, name, piece.waiter, piece.start + sure_bytes, position)
+            progress.note_beginning(piece.waiter, piece.start + sure_bytes, position)
             is_whole = (count := file.write(piece.data[done_bytes:])) == len(piece.data)
             while (done_bytes := done_bytes + count) < len(piece.data):
                 count = file.write(piece.data[done_bytes:])
             position = file.tell() - len(piece.data)
-            pieces.note_progress(file, name, piece.waiter, piece.end, pieces.NOWHERE)
+            progress.note_end(piece.waiter, piece.end, file.tell())
+            made.note_open([path])
             return position if is_whole else None
 
     with _waiters_lock if races.waiters else contextlib.nullcontext():
@@ -264,7 +272,7 @@ def _attributes_of(path: str) -> list[str]:
 
 
 def note_reading(path: str) -> None:
-    if _all() and (log := _logs.get(path := os.path.normpath(path))) and not log.is_read:
+    if _all() and (log := _logs.get(path := disks.real_path(path))) and not log.is_read:
         log.is_read = True
         _displace_if_private(path, log)
 
@@ -285,12 +293,12 @@ def _displace_if_private(path: str, log: _Log) -> None:
 
 
 def is_apart(path: str) -> bool:
-    return bool(_all()) and (log := _logs.get(os.path.normpath(path))) is not None and log.is_apart
+    return bool(_all()) and (log := _logs.get(disks.real_path(path))) is not None and log.is_apart
 
 
 def view(path: str) -> str:
     """Brings up to date the hidden file of a log from which the work item is apart, and returns its path."""
-    log, hidden = _all()[os.path.normpath(path)], owned.hidden_name(path, owned.work_item_name())
+    log, hidden = _all()[path := disks.real_path(path)], owned.hidden_name(path, owned.work_item_name())
     with unrecorded(), contextlib.suppress(FileNotFoundError), io.FileIO(path) as file:
         if os.fstat(file.fileno()).st_ino == log.inode:
             with open(hidden, "wb" if log.shown_bytes is None else "ab") as shown:
@@ -346,7 +354,9 @@ def load(saved: dict[str, Saved]) -> None:
     _all().clear()
     for path, it in saved.items():
         batches = [(adopt(name), size_bytes) for name, size_bytes in it.batches]
-        log = _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces)
+        log = _logs[disks.real_path(path)] = _Log(
+            it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces
+        )
         log.history = (it.history or log.history).copy()
 
 
@@ -358,7 +368,7 @@ def carried_name(path: str, work_item: str) -> str:
 def go_on() -> None:
     """In a process that has been restored, once it has its own files."""
     for log in _all().values():
-        log.shown_bytes, log.made_inode = None, 0
+        log.shown_bytes, log.made_inode, log.searched = None, 0, {}
     for path in list(owned.appended):
         if disks.exists(carried := carried_name(path, owned.work_item_name())):
             _merge(os.path.normpath(path), carried)
@@ -378,6 +388,7 @@ def _merge(path: str, carried: str) -> None:
     with io.FileIO(carried) as file:
         data, log = file.readall(), _log_at(path)
     log.forget()
+    log.total_bytes = max(log.total_bytes, len(data))  # Its children's lines are in no stream.
     piece, log.inode, log.disk = log.piece_of_all(log.total_bytes - len(data), data), 0, ()
     _put_back(path, log, piece)
     log.pieces.append(piece)

@@ -16,24 +16,26 @@ import shutil
 import stat
 import time
 import zlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import PurePath
 from typing import Any
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import OwnFiles, Recorder
-from upwell._worker.replay import disks
+from upwell._worker.replay import children, disks, volumes
 
 JOURNAL_SUFFIXES = "-journal", "-wal", "-shm"
 """SQLite finds these by its database's name, and would apply them to any file that had that."""
 _SQLITE = b"SQLite format 3\0"
 _MAX_ADOPTED_BYTES = 32 << 20
 _MAKER = "user.upwell.maker"
+_PLAIN_LOG = "user.upwell.log"
+"""An attribute with the file's inode and path: see `plain_logs`."""
 _MAX_STEM_BYTES = 200
 _MAX_FOLDERS = 4096
 _MARKED_LINKS = 17
-_HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}" + f"({'|'.join(JOURNAL_SUFFIXES)})?$")
+_HIDDEN = re.compile(r"(^|/)(\.[^/]+)?\.upwell-[0-9a-f-]{8,}" + f"({'|'.join(JOURNAL_SUFFIXES)})?$")
 
 rebuilt: set[str] = set()
 displaced: dict[str, str] = {}
@@ -41,6 +43,11 @@ displaced: dict[str, str] = {}
 appended: dict[str, int] = {}
 """The files that the work item has made and has only appended to, each with what it has added by handles that it has
 closed. One that holds more than the work item has added is a log that others share."""
+plain_logs: set[str] = set()
+"""Those that it has made and only appended to, under names that it had not used before. Others may have lines there.
+So a recovery adds to one what it lacks, where it would make any other file anew."""
+_handled: dict[str, None] = {}
+"""The latest of the paths that it has moved, removed, copied or changed other than by appending."""
 unique: set[str] = set()
 """Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this work
 item."""
@@ -55,6 +62,8 @@ first_names: dict[str, str] = {}
 """Of those that are named by a PID."""
 _removed: set[str] = set()
 """The log says that the work item removed these, but what is here is another's."""
+_swept: set[str] = set()
+"""The folders in which this recovery has looked for what earlier attempts left."""
 _adopted: set[str] = set()
 """An actor's maps that others have made."""
 _is_in_use = False
@@ -90,8 +99,16 @@ def end_task() -> None:
         _is_in_use, _forked_ns, starts_over = False, None, False
         for noted in rebuilt, displaced, appended, unique, folders, found_folders, links, first_names, _removed:
             noted.clear()
+        plain_logs.clear()
+        _handled.clear()
+        begin_recovery()
         for listener in after_task:
             listener()
+
+
+def begin_recovery() -> None:
+    volumes.reset()
+    _swept.clear()
 
 
 def note_use() -> None:
@@ -118,10 +135,12 @@ def note_folder_of(path: str) -> None:
 
 
 def note_found_folder(path: str) -> None:
-    """A replay would have made it, but it is another's here. The work item counts on it all the same."""
+    """A replay would have made it, but it is here already. If it is another's, the work item counts on it."""
+    if is_marked(path, work_item_name()):
+        return note(path)
     folders[os.path.normpath(path)] = None
     found_folders.add(disks.place_of(path))
-    note_use()
+    return note_use()
 
 
 def note_relocation(source: str, target: str) -> None:
@@ -205,16 +224,15 @@ def _mark_of(path: str, work_item: str, name: str) -> list[bytes]:
 def note_all(path: str) -> None:
     """The work item has made it, and what is in it."""
     with unrecorded():
-        note(path)
-        for folder, folders, names in os.walk(path) if disks.is_folder(path) else ():
-            for name in (*folders, *names):
-                note(os.path.join(folder, name))
+        for each in _all_within(path):
+            note(each)
 
 
 def note_temporary(path: str) -> None:
     """Only those whom the work item tells can know of it, so all that comes to be in it is the work item's too."""
     with unrecorded():
         OwnFiles.add(path, is_tree=True)
+    note(path)
     unique.add(disks.place_of(path))
     note_use()
 
@@ -234,9 +252,9 @@ def is_adopted(path: str) -> bool:
 
 def note_birth(path: str, token: int, *, is_logged: bool) -> None:
     """Once the work item has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
-    folder = os.path.dirname(disks.place_of(path))
+    folder = os.path.dirname(place := disks.place_of(path))
     if not is_logged:
-        if folder in disks.temporary_folders():
+        if folder in disks.temporary_folders() or disks.working_copy_with(place):
             with unrecorded():
                 born_ns = disks.birth_of(path) or time.time_ns()
             record(site_of("birth", token), born_ns)
@@ -244,7 +262,9 @@ def note_birth(path: str, token: int, *, is_logged: bool) -> None:
     # The log says whether the folder was a temporary one, since this process may have been given another.
     if not (past := recall(site_of("birth", token))) or disks.exists(path) or disks.is_remade(path):
         return
-    if not disks.is_debugging() and disks.is_emptied(folder, past[0]):
+    is_in_copy = disks.working_copy_with(place)
+    is_emptied = disks.is_unpacked_since(place, past[0]) if is_in_copy else disks.is_emptied(folder, past[0])
+    if is_emptied and not disks.is_debugging():
         with unrecorded():
             os.makedirs(folder, 0o700, exist_ok=True)
         note_rebuilt(path)
@@ -258,24 +278,78 @@ def has(path: str) -> bool:
 def is_childs(path: str, size_bytes: int) -> bool:
     """Whether a child of this replay has made it again, as the first run found it."""
     with unrecorded():
-        return (
-            _forked_ns is not None
-            and (disks.birth_of(path) or 0) >= _forked_ns
-            and os.lstat(path).st_size == size_bytes
-        )
+        return _is_by_new_child(path) and os.lstat(path).st_size == size_bytes
 
 
-def note_opening(path: str, flags: int, *, is_afresh: bool) -> None:
+def _is_by_new_child(path: str) -> bool:
+    return _forked_ns is not None and (disks.birth_of(path) or 0) >= _forked_ns
+
+
+def note_opening(place: str, flags: int, *, is_afresh: bool, is_there: bool = True) -> None:
+    """The `place` leads through no link. A replay may find that the file `is_there` no longer."""
     if is_afresh and is_log(flags):
-        appended[path] = 0
+        appended[place] = 0
+        note_new_log(place, is_there=is_there)
+    elif not flags & os.O_ACCMODE:
+        appended.pop(place, None)
     elif not is_log(flags):
-        appended.pop(path, None)
+        note_handling(place, is_done=not is_there)
     with unrecorded():
         if is_afresh:
-            note(os.path.realpath(path))
-            note_use()
-        elif is_log(flags) and path not in appended and maker_of(path) not in (None, work_item_name()):
-            unmark(path)  # It is no longer its maker's alone.
+            note(place, is_made=is_there)
+            note_folder_of(place) if disks.disk_of(place) else note_use()
+        elif is_log(flags) and place not in appended and maker_of(place) not in (None, work_item_name()):
+            unmark(place)  # It is no longer its maker's alone.
+
+
+def note_new_log(place: str, *, is_there: bool) -> None:
+    if not (_handled and _nearest(place, _handled)):
+        plain_logs.add(place)
+        with unrecorded():
+            if is_there and disks.disk_of(place) and not was_plain_log(place):  # A mark changes its `ctime`.
+                mark_as_plain_log(place, place)
+
+
+def mark_as_plain_log(path: str, place: str) -> None:
+    """It is for the `place` that the file is to have."""
+    with contextlib.suppress(OSError):
+        os.setxattr(path, _PLAIN_LOG, _log_mark_of(path, place))
+
+
+def was_plain_log(place: str) -> bool:
+    """To the attempt that has last used it."""
+    with contextlib.suppress(OSError):
+        return os.getxattr(place, _PLAIN_LOG, follow_symlinks=False) == _log_mark_of(place, place)
+    return False
+
+
+def _log_mark_of(path: str, place: str) -> bytes:
+    return b"%x" % zlib.crc32(os.fsencode(place), os.lstat(path).st_ino & 0xFFFFFFFF)
+
+
+def note_handling(place: str, *, is_done: bool = False, is_changed: bool = True) -> None:
+    """Ahead of any use of a file or a folder that depends on all that it holds. A replay passes over one that
+    `is_done`."""
+    _handled.pop(place, None)
+    _handled[place] = None
+    if len(_handled) > _MAX_FOLDERS:
+        _handled.pop(next(iter(_handled.copy())), None)
+    note_use()
+    is_folder = (appended or plain_logs) and (disks.is_folder(place) or not disks.exists(place))
+    for log in [place, *(it for it in (plain_logs.union(appended) if is_folder else ()) if it.startswith(place + "/"))]:
+        if log in plain_logs and not is_done:
+            with unrecorded(), contextlib.suppress(OSError):
+                os.removexattr(log, _PLAIN_LOG)
+        plain_logs.discard(log)
+        if is_changed:
+            appended.pop(log, None)
+
+
+def is_only_its_own(path: str) -> bool:
+    """Whether a replay may append to it as it writes to any file, since no attempt can have gone further with it."""
+    with unrecorded():
+        is_own = has(path) and is_marked(path, work_item_name()) and not was_plain_log(path)
+        return is_own and (path not in plain_logs or disks.is_remade(path))
 
 
 def is_log(flags: int) -> bool:
@@ -291,7 +365,7 @@ def note_move(source: str, target: str | None) -> None:
                 note(target)
         if not disks.exists(source):
             OwnFiles.remove(source)
-    appended.pop(source, None)
+    appended.pop(disks.place_of(source), None)
     if rebuilt or unique:
         rebuilt.discard(place := disks.place_of(source))
         unique.discard(place)
@@ -302,10 +376,35 @@ def is_rebuilt(path: str) -> bool:
 
 
 def is_lost(path: str, disk: disks.Disk) -> bool:
-    """Whether a logged change to this path, which was then on that disk, is not there."""
+    """For a replay that has come to a logged change to this path, which was then on that disk: whether it is not
+    there. If so, all is ready for it to be made again."""
+    global starts_over
+    if disks.is_remade(path):
+        return True
+    if disks.is_debugging() or not (here := disks.disk_of(path)):
+        return may_be_lost(path, disk)
+    with unrecorded():
+        is_foreign, name = disks.is_another(path, disk), work_item_name()
+        starts_over |= volumes.meet(path, here, name, is_foreign=is_foreign)
+        note_use()
+        starts_over = starts_over or (volumes.is_rebuilt(here) and _has_rebuilt_on(here))
+        if volumes.is_rebuilt(here) and (is_foreign or starts_over) and not children.is_child:
+            _sweep(os.path.dirname(disks.place_of(find(path))), name)
+        if lost := may_be_lost(path, disk):
+            volumes.prepare_change(here, name)
+    return lost
+
+
+def is_lost_to_child(path: str, disk: disks.Disk) -> bool:
+    """A file that has gone from a temporary folder is no sign that the child has left nothing elsewhere."""
+    return is_lost(path, disk) and (starts_over or disks.is_lost(path, disk))
+
+
+def may_be_lost(path: str, disk: disks.Disk) -> bool:
+    """The same for a mere look."""
     if is_rebuilt(path) or disks.is_lost(path, disk):
         return True
-    if not (starts_over and disk and _has_rebuilt_on(disk)):
+    if not (starts_over and disk and (volumes.is_rebuilt(disks.disk_of(path)) or _has_rebuilt_on(disk))):
         return False
     return not disks.exists(path) or has(path) or is_marked(path, work_item_name())
 
@@ -314,6 +413,40 @@ def _has_rebuilt_on(disk: disks.Disk) -> bool:
     return not all(
         disks.is_another(folder + os.sep + "*", disk) for folder in set(map(os.path.dirname, rebuilt.copy()))
     )
+
+
+def _sweep(folder: str, work_item: str, own_folders: tuple[str, ...] = ()) -> None:
+    """Sets aside what earlier attempts have left in it. The replay has yet to come to the making of those."""
+    if folder in _swept or "/.cache/" in folder + os.sep:
+        return
+    _swept.add(folder)
+    with contextlib.suppress(OSError):
+        for path in [os.path.join(folder, name) for name in os.listdir(folder) if not is_hidden(name)]:
+            is_by_name = disks.is_folder(path) or not _has_other_names(path)
+            if not is_marked(path, work_item, by_name=is_by_name) or has(path) or _is_by_new_child(path):
+                continue
+            if is_all_marked(path, work_item) and not any(map(was_plain_log, _all_within(path))):
+                set_aside(path, work_item, own_folders)
+            elif disks.is_folder(path):
+                _sweep(path, work_item, (*own_folders, path))
+
+
+def _has_other_names(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        return os.lstat(path).st_nlink > 1
+    return False
+
+
+def _all_within(path: str) -> Iterator[str]:
+    yield path
+    for folder, folders, names in os.walk(path) if disks.is_folder(path) else ():
+        yield from (os.path.join(folder, name) for name in (*folders, *names))
+
+
+def is_all_marked(path: str, work_item: str) -> bool:
+    """A folder has room for the marks of only a few of its symbolic links."""
+    within = (it for it in _all_within(path) if it == path or not (is_hidden(it) or os.path.islink(it)))
+    return all(is_marked(it, work_item) for it in within)
 
 
 def is_redone(path: str, disk: disks.Disk) -> bool:
@@ -395,7 +528,7 @@ def make_room(path: str, *, keeps_contents: bool = False) -> str:
     if has(place := find(path)):
         return place
     with unrecorded():
-        if is_marked(place, work_item_name()) and not disks.is_folder(place):
+        if is_all_marked(place, work_item_name()):
             set_aside(place, work_item_name())
         elif disks.exists(place):
             found, place = place, displace(place, work_item_name())

@@ -8,20 +8,14 @@ No record has the order of a task's waiters, so what a replay finds that each ha
 from __future__ import annotations
 
 import bisect
-import contextlib
 import dataclasses
 import io
 import mmap
 import os
-import struct
 from typing import NamedTuple
 
 from upwell._worker.replay import disks
 
-_PROGRESS, _WAITERS_PROGRESS = struct.Struct("<2q"), struct.Struct("<Q2q")
-"""How much of the stream the file surely has, and where in the file the next piece is being added, if it is. The same
-follows for each waiter, after its input stream."""
-NOWHERE = -1
 _SECTOR_BYTES = 512
 """A write that is torn ends at a multiple of this."""
 
@@ -110,34 +104,6 @@ class History:
                         return done_bytes
             self.doubts[disk] = Doubt(piece.end, position, previous)
         return done_bytes
-
-
-def _progress_of(file: io.FileIO, attribute: str) -> dict[int, tuple[int, int]]:
-    """By waiter."""
-    with contextlib.suppress(OSError):
-        value = os.getxattr(file.fileno(), attribute)
-        others = _WAITERS_PROGRESS.iter_unpack(value[_PROGRESS.size :])
-        return {waiter: (given, at) for waiter, given, at in ((0, *_PROGRESS.unpack_from(value)), *others)}
-    return {0: (0, NOWHERE)}
-
-
-def note_progress(file: io.FileIO, attribute: str, waiter: int, given: int, position: int) -> None:
-    progress = _progress_of(file, attribute) | {waiter: (given, position)}
-    first, others = _PROGRESS.pack(*progress.pop(0)), (_WAITERS_PROGRESS.pack(it, *progress[it]) for it in progress)
-    with contextlib.suppress(OSError):
-        os.setxattr(file.fileno(), attribute, first + b"".join(others))
-
-
-def given_bytes(file: io.FileIO, attribute: str, piece: Piece) -> int:
-    """How much of it an earlier recovery has added."""
-    given, position = _progress_of(file, attribute).get(piece.waiter, (0, NOWHERE))
-    sure_bytes = piece.bytes_before(given)
-    if position == NOWHERE or not piece.start <= given < piece.end:
-        return sure_bytes
-    end = next((it for it in piece.joints if it > sure_bytes), len(piece.data))
-    file.seek(position)  # Another's line may have come in between.
-    position += max(file.readall().find(piece.data[sure_bytes:end]), 0)
-    return found_bytes(file, piece, position, sure_bytes)
 
 
 def found_bytes(file: io.FileIO, piece: Piece, position: int | None = None, sure_bytes: int = 0) -> int:

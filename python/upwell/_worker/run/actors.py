@@ -27,7 +27,7 @@ from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
 from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, consumers, escapes, finalizers, made, queues, unwinding
+from upwell._worker.replay import appends, consumers, escapes, finalizers, made, queues, unwinding, volumes
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities, tallying
 from upwell._worker.run.exits import has_users_handler
@@ -369,6 +369,7 @@ class ActorInstance:
     def _begin_recovered_call(self, run: Run) -> None:
         self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
         unwinding.begin(TaskContext(self._loaded.attachment.session), run)
+        volumes.may_have_more = run.finished
         handles.catch_up()
 
     def is_due_at_birth(self, run: Run) -> bool:

@@ -79,6 +79,10 @@ def is_intact(folder: Path) -> bool:
     return (_is_locked(folder) or _lock(folder)) and inventory.is_whole(folder)
 
 
+def folders() -> list[Path]:
+    return list(_in_use)
+
+
 def cache_folders() -> list[str]:
     return sorted({str(folder.parent) for folder in _in_use})
 

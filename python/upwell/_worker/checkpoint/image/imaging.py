@@ -6,6 +6,7 @@ A capture returns twice: at once in this process, and again in each that is rest
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import math
 import os
@@ -51,7 +52,7 @@ from upwell._worker.checkpoint.image.task_turns import Gatherer
 from upwell._worker.checkpoint.image.writing import Declined, Forked, Header, Writing
 from upwell._worker.concurrency.frames import NotAtRestError
 from upwell._worker.effects import nondeterminism
-from upwell._worker.effects.files import changes, large_files
+from upwell._worker.effects.files import changes, handles, large_files
 from upwell._worker.effects.identity import locations, thread_ids
 from upwell._worker.effects.network import conversations, drawn_sends
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
@@ -73,6 +74,8 @@ _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
 _THREADS_TIMEOUT_S = 0.5
+_MAX_CLOSING_WAIT_S = 30.0
+"""A finalizer may close a file on the very thread that writes the image."""
 _TRIES = 3
 """What is in the way of so many images in a row is taken to last."""
 _FIRST_AFTER_UPDATE_S = 0.1
@@ -648,6 +651,7 @@ class Snapshotter:
                 self.capturer.end(None, None)
                 raise
             self._is_writing = True
+            handles.await_image = functools.partial(sleep_while, self._is_being_written, _MAX_CLOSING_WAIT_S)
             if process.is_script:  # The writer opens descriptors, and the low numbers are the script's to use.
                 sleep_while(self._is_being_written)
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):

@@ -170,6 +170,7 @@ class OpenFiles:
 
     def before_snapshot(self) -> list[int]:
         Recorder.await_appends()
+        handles.note_snapshot()
         actor, (held, others) = process.actor, _sort()
         self.rewritten = [it for it in handles.placed_writers() if it._is_rewritten]
         for handle in self.rewritten if actor else ():
@@ -202,6 +203,8 @@ class OpenFiles:
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         saved, self._saved, copies = self._saved, [], []
+        if not is_restored:
+            handles.end_snapshot()
         moved = _follow_maps(self.identities) if is_restored and self.maps else {}
         for other in list(handles.by_descriptor.values()) if is_restored and owned.rebuilt else ():
             if other.path and owned.is_rebuilt(other.path) and all(other is not it for _, it, _ in saved):
@@ -255,11 +258,8 @@ def _reopen(file: _File, contents: bytes) -> int:
         return log
     if file.status.st_nlink:
         return os.open(file.path, file.flags)
-    opened: int | None = None
-    if not file.path.startswith(_IN_MEMORY):
-        with contextlib.suppress(OSError):
-            opened = os.open(os.path.dirname(file.path), os.O_RDWR | os.O_TMPFILE, 0o600)
-    opened = handles.placeholder() if opened is None else opened
+    is_in_memory = file.path.startswith(_IN_MEMORY)
+    opened = handles.placeholder() if is_in_memory else handles.nameless_file(os.path.dirname(file.path))
     with io.BufferedWriter(io.FileIO(opened, "w", closefd=False)) as copy:
         copy.write(contents)
         copy.truncate(file.status.st_size)

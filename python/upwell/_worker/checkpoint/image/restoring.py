@@ -21,7 +21,7 @@ from upwell._worker.checkpoint.image.deltas import end_of
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.effects import nondeterminism
-from upwell._worker.effects.files import handles
+from upwell._worker.effects.files import authors, handles
 from upwell._worker.replay import disks, lost_folders, unwinding
 from upwell._worker.startup.fork_server import NODES_VARIABLES
 
@@ -84,7 +84,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     while True:
         engine = first_release.engine_for(header.requirements)
         files = own_files.put_back(header.files) if header.files and not lost else None
-        rebuilt = [*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else []
+        rebuilt = [*files.rebuilt, *files.newly_displaced] if files else []
         moved, blanks = header.wanted.moved(rebuilt), header.held.blanks(rebuilt) if header.held else {}
         substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
         substitutes += [it for it in header.wanted.removed() if it[0] not in dict(substitutes)]
@@ -196,6 +196,7 @@ def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
     os.environ.update(note.variables)
     scratch_folders.settle_in()
     disks.note_restore(note.put_back)
+    authors.end_era()
     own_files.go_on(note.files)
     lost_folders.guard_native_code()
     for hook in hooks:

@@ -6,7 +6,6 @@ A work item goes on without an input until it reads what the log lacks.
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import functools
 import io
@@ -25,9 +24,9 @@ from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.effects.files import handles
 from upwell._worker.effects.processes import segments
 from upwell._worker.replay import disks, native_reads, owned
+from upwell._worker.replay.identities import FileIdentity
 
 _MISSING = "missing input"
-_MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
 _MAKER_TIMEOUT_S, _RESTORE_TIMEOUT_S = 10.0, 60.0
 _MAX_SPARED_BYTES = 768 << 20
@@ -46,6 +45,8 @@ class Wanted(NamedTuple):
     """The files that earlier tasks have left open for writing, each with its disk."""
     makers: tuple[tuple[str, Maker], ...] = ()
     """Of those segments that are signed."""
+    their_disks: dict[str, disks.Disk] | None = None
+    """Of the `maps`, from format 39 on."""
 
     def await_segments(self, session: Session, warn: Callable[[str], object]) -> tuple[list[str], str | None]:
         """Their makers may be on their way here. Returns those that have not come, and a node to which one has gone."""
@@ -77,7 +78,17 @@ class Wanted(NamedTuple):
     def moved(self, rebuilt: list[str]) -> list[tuple[str, str]]:
         """Another file may have taken the old path, as when a full buffer is put aside."""
         lost = {path: it for path, it in self.maps.items() if it and Identity.of(path) != it and path not in rebuilt}
-        return [(path, found) for path, it in lost.items() if (found := _find_near(path, it))]
+        return [(path, found) for path, it in lost.items() if (found := self._find_near(path, it))]
+
+    def _find_near(self, path: str, identity: Identity) -> str | None:
+        """Another disk has the same inodes. And with no birth to go by, so may a later file here."""
+        disk = self.their_disks[path] if self.their_disks else disks.disk_of(path)
+        file = FileIdentity(identity.inode, identity.born_ns or 0, disk)
+
+        def is_own(found: str) -> bool:
+            return not disk or owned.maker_of(found) is not None
+
+        return None if disks.is_another(path, disk) else file.find_near(path, is_own)
 
     def removed(self) -> list[tuple[str, str]]:
         """Those are not this task's to make again."""
@@ -93,20 +104,6 @@ class Wanted(NamedTuple):
 @functools.cache
 def _empty_file(_path: str = "") -> str:
     return procfs.link_to(memory_file(_MISSING))
-
-
-def _find_near(path: str, identity: Identity) -> str | None:
-    folders, left = collections.deque([os.path.dirname(path)]), _MAX_SEARCHED_NAMES
-    above = [os.path.dirname(folders[0])]
-    while (folders or above) and left > 0:
-        with contextlib.suppress(OSError), os.scandir(folders.popleft() if folders else above.pop()) as entries:
-            for entry in entries:
-                left -= 1
-                if entry.inode() == identity.inode and Identity.of(entry.path) == identity:
-                    return entry.path
-                if entry.is_dir(follow_symlinks=False) and entry.path != os.path.dirname(path):
-                    folders.append(entry.path)
-    return None
 
 
 class _Input(NamedTuple):
@@ -176,4 +173,4 @@ def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable
     leftovers = tuple((path, disks.disk_of(path)) for path in sorted(left))
     makers = tuple((path, maker) for path, _ in others if (maker := Maker.of(path)))
     places = {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}
-    return Wanted(maps, places, others, is_in_bundle, leftovers, makers)
+    return Wanted(maps, places, others, is_in_bundle, leftovers, makers, {it: disks.disk_of(it) for it in maps})

@@ -93,8 +93,8 @@ def _reopen_recorded(
         file.name = name if type(name) is not int else file.fileno()
         file.seek(position)
     if saved is not None:
-        *how, total_bytes = saved
-        opening.new_handle(handles.real_fileno(file), *how, is_real=is_real).restore(file, path, total_bytes)
+        handle = opening.new_handle(handles.real_fileno(file), *saved[:3], is_real=is_real)
+        handle.restore(file, path, position, *saved[3:])
     return file
 
 

@@ -3,26 +3,48 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
+import posix
 import time
 from os import ftruncate, lseek, pwrite, write
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.process import thread
-from upwell._core.recording import with_exempted_methods
+from upwell._core.recording import recall, record, site_of, unrecorded, with_exempted_methods
 from upwell._native import (
     Nondeterminism,
     OwnFiles,
+    Recorder,
 )
 from upwell._worker.effects.files import (
     fresh_maps,
 )
-from upwell._worker.effects.files.handles import Handle
+from upwell._worker.effects.files.handles import Handle, write_all
 from upwell._worker.replay import (
     disks,
     outside,
+    owned,
     repeats,
 )
+
+_era = 0
+
+
+def era() -> int:
+    """Stands for the life of this worker's node. A power cut, or another machine, brings another."""
+    global _era
+    if not _era:
+        with unrecorded():
+            started = procfs.read("stat", parent := posix.getppid()).rpartition(b")")[2].split()[19]
+            _era = site_of(procfs.boot_id(), parent, started)
+    return _era
+
+
+def end_era() -> None:
+    global _era
+    _era = 0
 
 
 @with_exempted_methods
@@ -30,6 +52,8 @@ class Author(Handle):
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self._may_show_draw = False
         """An earlier attempt may have written what native code had drawn, which is in no log."""
+        self._may_have_lost_writes = False
+        """Some were made in another era."""
         super().__init__(descriptor, path, flags, token, is_real=is_real)
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
@@ -37,8 +61,13 @@ class Author(Handle):
         fresh_maps.note_creation(self._name, self._token)
         super().begin(size_bytes, is_logged=is_logged)
 
-    def note_restore(self) -> None:
+    def note_restore(self, position: int | None) -> None:
+        super().note_restore(position)
         self._may_show_draw = not self.is_lost
+
+    def rewind(self) -> None:
+        super().rewind()
+        self._may_have_lost_writes = True
 
     def _write_recorded(self, data: Any) -> int:
         if not self._leaves_out(self.tell(), data):
@@ -56,6 +85,9 @@ class Author(Handle):
     def _leaves_out(self, position: int, data: Any) -> bool:
         """If it does not, all is ready for the change."""
         outside.touch()
+        self._follow_eras()
+        self._may_have_lost_writes |= self.era != era()
+        self._note_sample(position, data)
         if not self.is_lost and self._is_over():
             return True
         if self._may_show_draw and data and Nondeterminism.has_drawn() and self._has_already(position, data):
@@ -66,6 +98,7 @@ class Author(Handle):
             if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
                 self._unsure.append((position, None if data is None else bytes(data)))
             return True
+        self._note_era()
         since, self._written_at = self._written_at, time.monotonic()
         if outside.may_have_frozen(since):
             outside.save(self._name, is_done=False)
@@ -73,6 +106,45 @@ class Author(Handle):
             outside.save_news(self._name)
         self._go_live(may_create=True)
         self._may_show_draw = False
+        return False
+
+    def _follow_eras(self) -> None:
+        """Its writes are not logged, but each attempt says where it has gone on with them."""
+        while past := recall(self._token ^ 1):
+            self.era, disk = past[0]
+            if not self.is_lost and self.path and disk and owned.is_redone(self.path, disk):
+                self._may_have_lost_writes = self.is_lost = True
+                self._go_live(may_create=True)
+
+    def _note_era(self) -> None:
+        if self.era != era() and not Recorder.is_replaying():
+            Recorder.note_change_site(self._token ^ 1)
+            self.era = record(self._token ^ 1, (era(), self._present_disk()))[0]
+
+    def fileno(self, *, is_kept: bool = False) -> int:
+        if self._is_writable and Recorder.is_recording():
+            self._follow_eras()
+            self._may_have_lost_writes |= self.era != era()
+            self._note_era()
+        return super().fileno(is_kept=is_kept)
+
+    def _settle_unsure(self) -> None:
+        """Only a power cut can have taken those. And another may have written a later version since."""
+        unsure, self._unsure = self._unsure, []
+        is_empty = self._is_orphan or not self._is_real
+        is_needed = is_empty or (self._may_have_lost_writes and not self._has_other_version(unsure))
+        for position, data in unsure if is_needed else ():
+            ftruncate(self.descriptor, position) if data is None else write_all(self.descriptor, data, position)
+
+    def _has_other_version(self, unsure: list[tuple[int, bytes | None]]) -> bool:
+        """A power cut leaves zeros, or less. Where it has written twice, the file may have either."""
+        spans = [(position, len(data)) for position, data in unsure if data is not None]
+        if len(spans) < len(unsure) or any(sum(one) > other[0] for one, other in itertools.pairwise(spans)):
+            return False
+        with contextlib.suppress(OSError):
+            for there, (_, data) in zip(OwnFiles.read(procfs.link_to(self.descriptor), spans), unsure, strict=True):
+                if data and not data.startswith(there) and any(a and a != b for a, b in zip(there, data, strict=False)):
+                    return True
         return False
 
     def _has_already(self, position: int, data: Any) -> bool:
@@ -84,7 +156,11 @@ class Author(Handle):
             return False
         there = b""
         with contextlib.suppress(OSError):
-            if self.path and (self._is_real or self._is_first_at(self.path)) and not disks.is_debugging():
+            if (
+                self.path
+                and (self._is_real or (self.identity and self.identity.is_at(self.path)))
+                and not disks.is_debugging()
+            ):
                 there = OwnFiles.read(self.path, [(position, len(data))])[0]
         if there == data:
             self._open_real()  # Its closing syncs it.

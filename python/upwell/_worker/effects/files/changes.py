@@ -148,12 +148,13 @@ def _take_away_those_left() -> None:
             disks.take_away_empty(left)
 
 
-def _follow_move(source: str, target: str) -> None:
-    """A working directory goes along with its folder."""
+def _working_folder_after(source: str, target: str) -> str | None:
+    """If it goes along with a move."""
     with unrecorded(), contextlib.suppress(OSError):
         source, here = disks.place_of(source), os.getcwd()
         if (here + os.sep).startswith(source + os.sep):
-            _enter_again(os.path.realpath(target) + here[len(source) :])
+            return target + here[len(source) :]
+    return None
 
 
 def _changing(real: Any, name: str) -> Any:
@@ -259,33 +260,60 @@ class _Change:
             rewrites.note_rewrite(self._path, is_logged=request.is_logged)
         if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)
+        if not request.is_logged:
+            self._note_handling(is_done=False)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
             for folder in request.intent.missing_folders:
-                disks.note_creation(folder, site_of(done.token, folder), is_logged=request.is_logged)
+                disks.note_creation(folder, site_of(done.token, folder), done.disk, is_logged=request.is_logged)
                 owned.note_birth(folder, site_of(done.token, folder), is_logged=request.is_logged)
-            disks.note_creation(self._path, done.token, is_logged=request.is_logged)
+            disks.note_creation(self._path, done.token, done.disk, is_logged=request.is_logged)
             owned.note_birth(self._path, done.token, is_logged=request.is_logged)
         target = outside.path_of(done.value) if self._name in _INTO_FOLDERS else self._path
-        if not request.is_logged or not owned.is_lost(self._path, done.disk):
-            self._note_products(request.intent, target)
+        is_lost = request.is_logged and owned.is_lost(self._path, done.disk)
+        if self._name in _INTO_FOLDERS and target:
+            owned.note_handling(disks.real_path(target), is_done=request.is_logged and not is_lost)
         if request.is_logged:
-            if self._removed and self._is_move and target:
-                _follow_move(self._removed, target)
-            self._make_if_lost(done, request.intent, target)
+            self._note_handling(is_done=not is_lost)
+            entered = self._removed and self._is_move and target and _working_folder_after(self._removed, target)
+            if self._removed and not is_lost:
+                handles.leave_scratch(self._removed, is_move=self._is_move)
+            self._make_if_lost(done, request.intent, target, is_lost=is_lost)
             if self._removed:
                 disks.take_away(self._removed)
+            if entered:
+                with contextlib.suppress(OSError):
+                    _enter_again(disks.real_path(owned.find(entered)))
+        if not is_lost:
+            self._note_products(request.intent, target)
         if self._removed:
             disks.forget(self._removed)
             logs.note_removal(self._removed)
             lost_folders.note_removal(self._removed)
+            if self._is_move and target:
+                handles.note_replacement(owned.find(target), self._removed)
             handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
             owned.note_move(self._removed, None)
-        elif self._name in _LINKERS and handles.by_descriptor:
-            original = self._first if self._name == "link" else self._argument("target", 1, None)
-            if source := folders.path_in(self._act.keywords.get("src_dir_fd"), original):
-                handles.note_link(owned.find(source), self._path)
+        elif handles.by_descriptor and (source := self._linked()):
+            handles.note_link(owned.find(source), self._path)
         return done.value
+
+    def _linked(self) -> str | None:
+        if self._name not in _LINKERS:
+            return None
+        original = self._first if self._name == "link" else self._argument("target", 1, None)
+        return folders.path_in(self._act.keywords.get("src_dir_fd"), original)
+
+    def _note_handling(self, *, is_done: bool) -> None:
+        if source := self._original or self._linked():
+            owned.note_handling(disks.real_path(source), is_done=is_done, is_changed=not self._original)
+        if self._removed:
+            owned.note_handling(disks.place_of(self._removed), is_done=is_done)
+        if self._is_move or self._name in (*_LINKERS, *_SYMLINKERS):
+            owned.note_handling(disks.place_of(self._path), is_done=is_done)
+        elif self._name in _WRITERS and not (self._name in _INTO_FOLDERS and disks.is_folder(self._path)):
+            owned.note_handling(place := disks.real_path(self._path), is_done=is_done)
+            handles.note_rewrite(place)
 
     def _follow_displacements(self, *, is_logged: bool) -> None:
         if not is_logged and self._name in _REPLACERS:
@@ -373,7 +401,17 @@ class _Change:
             token = site_of(entropy.real_urandom(8)) if is_new and not self._is_move else 0
             return _Done(value, disks.disk_of(self._path), token)
 
-        return request.carry_out(change, self._with_copied)  # type: ignore[no-any-return]
+        def change_or_take_back() -> _Done:
+            try:
+                return change()
+            except OSError:
+                if self._removed and disks.exists(self._removed):
+                    was_paused = Recorder.set_paused(False)
+                    disks.note_refusal(self._removed)
+                    Recorder.set_paused(was_paused)
+                raise
+
+        return request.carry_out(change_or_take_back, self._with_copied)  # type: ignore[no-any-return]
 
     def _with_copied(self, done: _Done) -> _Done:
         """A source that is the work item's own, and would be lost along with the copy, is made again before that."""
@@ -460,8 +498,8 @@ class _Change:
             is_gone |= disks.is_remade(source) and disks.is_folder(self._path) and bool(os.listdir(self._path))
         return is_gone and (not self._is_move or disks.exists(self._path))
 
-    def _make_if_lost(self, done: _Done, intent: _Intent | None, target: str | None) -> None:
-        is_lost, source = owned.is_lost(self._path, done.disk), self._removed or self._path
+    def _make_if_lost(self, done: _Done, intent: _Intent | None, target: str | None, *, is_lost: bool) -> None:
+        source = self._removed or self._path
         is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
         copied = outside.fetch(done.copied.parts) if is_lost and done.copied else None
         if is_lost and done.copied and not copied and not copies.is_from(done.copied, self._original or ""):
@@ -482,9 +520,17 @@ class _Change:
             with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
                 rebuilding.persist(self._path, make)
 
+    def _was_moved_here(self, intent: _Intent | None, target: str) -> bool:
+        """By an attempt that died in the act, so that the log has it as made elsewhere."""
+        if not (self._is_move and intent and intent.removed) or disks.is_another(target, intent.disk):
+            return False
+        return disks.is_at(intent.removed, target) and not disks.exists(self._removed or "")
+
     def _make_again(self, intent: _Intent | None, target: str, disk: disks.Disk, copied: bytes | None) -> None:
         """What is another's here is left as it is."""
         is_anothers = disks.exists(target) and not owned.has(target)
+        if self._was_moved_here(intent, target):
+            return self._note_products(intent, target)
         if self._removed and not owned.has(self._removed):
             if self._is_move and disks.exists(self._removed):
                 _copy_to_scratch(self._removed, owned.make_room(target))
@@ -509,15 +555,11 @@ class _Change:
             self._copy_again(self._original, intent)
         else:
             self._act()
-        self._note_products(intent, target)
+        return self._note_products(intent, target)
 
 
 def _copy_to_scratch(source: str, target: str) -> None:
     """In place of a move. Native code may have made the source again, and may read it next. But it may be newer."""
-    folder = os.path.abspath(target)
-    while folder != (folder := os.path.dirname(folder)):
-        if disks.is_remade(folder) and os.path.islink(folder):  # What lies behind it is no scratch.
-            return
     if os.path.isdir(source) and not os.path.islink(source):
         shutil.copytree(source, target, symlinks=True, dirs_exist_ok=True)
     elif disks.exists(source):

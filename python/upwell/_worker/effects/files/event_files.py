@@ -13,12 +13,13 @@ import sys
 import types
 from typing import Any
 
-from upwell._core.recording import site_of
+from upwell._core.recording import replayed_aside, site_of
 from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 
 _HAS_NO_THREAD = site_of("its event file has no thread")
+_FILE_NUMBER = site_of("the number of an event file")
 
 
 def install() -> None:
@@ -62,7 +63,14 @@ def _adapt_tensorboard(module: Any) -> None:
                 return super().__new__(cls)
             return _Writer(sites.call_from(sys._getframe(1), open, os.fsdecode(path), "wb", 0), type(records))
 
-    module._AsyncWriter = AsyncWriter
+    class Counter:
+        """It ends each file's name, and earlier tasks of this worker have raised it."""
+
+        def get(self) -> int:
+            return replayed_aside(_FILE_NUMBER, real_counter.get())  # type: ignore[no-any-return]
+
+    real_counter = module._global_uid
+    module._AsyncWriter, module._global_uid = AsyncWriter, Counter()
 
 
 class _Events(queue.Queue[Any]):

@@ -20,7 +20,7 @@ import time
 import weakref
 import zlib
 from collections.abc import Callable
-from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, write
+from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, readlink, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
@@ -30,6 +30,7 @@ from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import (
     CoveredChanges,
     Nondeterminism,
+    OwnFiles,
     Recorder,
     birth_ns,
     inode_of,
@@ -47,12 +48,15 @@ from upwell._worker.replay import (
     checksums,
     disks,
     logs,
+    made,
     markers,
+    notices,
     outside,
     own_addresses,
     owned,
     pids,
 )
+from upwell._worker.replay.identities import FileIdentity
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -70,8 +74,8 @@ UPDATED = "user.upwell.updated"
 `files/read_back.rs`."""
 _CLOSED = "user.upwell.closed"
 """An attribute of a file, with the token of a handle that has been closed since an image had it open."""
-_STAND_IN = "user.upwell.stand_in"
-"""An attribute of a file that a replay has made since the first had left its name, with the token of its handle."""
+_KEPT_BYTES = 64
+"""Of the last that were read or written. They show which file it is, where nothing else does."""
 _OUTLIVED = (None,)
 """The entry for a closing that has left a duplicate open."""
 _OTHER_USES = 7
@@ -84,10 +88,14 @@ SUBCLASS_USES = "_upwell_uses"
 by_descriptor: dict[int, Handle] = {}
 has_left_a_map = False
 """A file has been closed that can still be written to by its map."""
+await_image: Callable[[], None] | None = None
+"""Returns once the process that writes the latest has ended. That has this one's files open."""
 _inherited: set[Handle] = set()
 """Those that have passed to a duplicate, which may be closed unseen."""
 _lagging: set[Handle] = set()
 """Those whose numbers a replay has given out for a placeholder or a copy. Whoever has one need not ask again."""
+_positions: dict[Handle, int] = {}
+"""While an image is being taken."""
 _vouched_for: set[Handle] = set()
 """Those whose native reads interception leaves unnoted, since the running step has recorded what they hold."""
 
@@ -131,13 +139,13 @@ def placed_writers() -> list[Handle]:
 
 def appended_bytes(path: str) -> int:
     """By the handles that are still open, with what they are writing just now."""
-    return sum(it.count_bytes() + it._unfinished_bytes for it in list(by_descriptor.values()) if it._name == path)
+    return sum(it.count_bytes() + it._unfinished_bytes for it in list(by_descriptor.values()) if it.path == path)
 
 
 def sync_appends(path: str) -> None:
     """Ahead of a change that may undo some. A node that took that for a power cut would make them again."""
-    for handle in [it for it in list(by_descriptor.values()) if it._receipt and it.path == os.path.normpath(path)]:
-        if find(handle.descriptor) is handle and handle.sync():
+    for handle in [it for it in list(by_descriptor.values()) if it._receipt]:
+        if handle.path == disks.real_path(path) and find(handle.descriptor) is handle and handle.sync():
             outside.save(is_done=False)
 
 
@@ -162,6 +170,8 @@ def catch_up() -> None:
 def end_call() -> None:
     for handle in list(_inherited):
         handle.look_for_closing()
+    for handle in list(by_descriptor.values()):
+        handle.keep_input()
     while _vouched_for:
         _vouched_for.pop().stop_vouching()
 
@@ -172,39 +182,92 @@ def placeholder(size_bytes: int = 0) -> int:
     return descriptor
 
 
+def nameless_file(folder: str) -> int:
+    """It takes no memory, if it can lie in that folder."""
+    with contextlib.suppress(OSError):
+        return open_for_real(folder, os.O_RDWR | os.O_TMPFILE, 0o600)
+    return placeholder()
+
+
+def path_of(descriptor: int) -> str | None:
+    """Where its file really lies now, unless that has no name."""
+    with contextlib.suppress(OSError):
+        path = readlink(procfs.link_to(descriptor))
+        return None if path.endswith(" (deleted)") and not disks.exists(path) else path
+    return None
+
+
+def _is_within(path: str, top: str) -> bool:
+    return (path + os.sep).startswith(top + os.sep)
+
+
 def note_move(source: str, target: str | None) -> None:
     """The step has moved a file or a folder, or removed it."""
 
     def moved(path: str) -> str | None:
-        is_within = (path + os.sep).startswith(source + os.sep)
-        return target and os.path.normpath(target) + path[len(source) :] if is_within else path
+        return target and target + path[len(source) :] if _is_within(path, source) else path
 
-    source = os.path.normpath(source)
+    if by_descriptor:
+        source, target = disks.place_of(source), target and disks.place_of(target)
     for handle in list(by_descriptor.values()):
         handle.links = [it for it in map(moved, handle.links) if it]
-        if handle.path and (handle.path + os.sep).startswith(source + os.sep):
+        if handle.path and _is_within(handle.path, source):
             handle.end_run()
             handle.follow_move(moved(handle.path))
+
+
+def note_replacement(target: str, source: str) -> None:
+    """Ahead of `note_move`. The file that had the name has lost it, unless the two are one."""
+    if by_descriptor and (place := disks.place_of(target)) != disks.place_of(source):
+        for handle in [it for it in list(by_descriptor.values()) if it.path == place]:
+            if disks.place_of(source) not in handle.links:
+                handle.end_run()
+                handle.follow_move(None)
 
 
 def note_link(source: str, target: str) -> None:
     """The step has given a file a second name, which it may keep when it loses the first."""
     for handle in list(by_descriptor.values()):
-        if handle.path == os.path.normpath(source):
-            handle.links.append(os.path.normpath(target))
+        if disks.real_path(source) in (handle.path, *handle.links):
+            handle.links.append(disks.place_of(target))
+
+
+def note_rewrite(place: str) -> None:
+    """The step has emptied the file or written it anew, so no earlier write is to be made again."""
+    for handle in list(by_descriptor.values()):
+        if handle._unsure and place in (handle.path, *handle.links):
+            handle._unsure.clear()
+
+
+def leave_scratch(path: str, *, is_move: bool) -> None:
+    """A replay has come to a logged move or removal, which is in effect. So any scratch there is about to go."""
+    if by_descriptor and disks.remade():
+        top = disks.place_of(path)
+        for handle in list(by_descriptor.values()):
+            if handle.is_lost and handle.path and _is_within(handle.path, top) and disks.is_remade(handle.path):
+                handle.leave_scratch(is_move=is_move)
+
+
+def note_snapshot() -> None:
+    """Ahead of an image, though not of an output snapshot."""
+    _positions.update((it, it.note_checkpoint()) for it in filter(None, map(find, list(by_descriptor))))
+
+
+def end_snapshot() -> None:
+    _positions.clear()
 
 
 def note_restore() -> None:
     """The process that was saved may have gone on writing."""
     for handle in list(by_descriptor.values()):
-        handle.note_restore()
+        handle.note_restore(_positions.pop(handle, None))
 
 
 def note_relocation(source: str, target: str) -> None:
     note_move(source, target)
     for handle in list(by_descriptor.values()):
         if handle.path == target and owned.is_log(handle._flags):
-            handle._is_real = False
+            handle._is_real, handle.identity = False, None
 
 
 @with_exempted_methods
@@ -213,8 +276,16 @@ class Handle:
         self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
         self.path: str | None = os.path.normpath(owned.find(path))
         self.links: list[str] = []
-        self._stand_in: str | None = None
-        """Where a replay has made a file, since the first was no longer there."""
+        self.identity: FileIdentity | None = None
+        """Of the file that it stands for. With none, that is whichever has the path."""
+        self._is_orphan = False
+        """That has not been found, so it has one with no name, as if that had been removed."""
+        self._sample = 0, b""
+        """The last bytes that it has read or written, with their position."""
+        self._last_path: str | None = None
+        """The work item has removed that, but the file may have another name."""
+        self.era = 0
+        """In which it was last written to: see `authors.era`."""
         self.has_object = False
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
@@ -257,6 +328,8 @@ class Handle:
         """Interception has been told that native code's writes to it may as well be made twice."""
         self.is_in_image = False
         """As such. A replay from that would make those writes again."""
+        self._is_with_writer = False
+        """It was open at the latest image."""
         self._is_outlived = False
         """The log says that a duplicate has inherited it."""
         self._heirs: list[int] = []
@@ -305,17 +378,57 @@ class Handle:
         """For a checkpoint, which will open the real file again."""
         self._go_live(may_create=True)
         self.count_bytes()
-        return self._name, self._flags, self._token, self._total_bytes
+        self.note_checkpoint()
+        return self._name, self._flags, self._token, self._total_bytes, self.identity and tuple(self.identity)
 
-    def restore(self, raw: io.FileIO, path: str, total_bytes: int) -> None:
-        """From a pickle."""
+    def restore(self, raw: io.FileIO, path: str, position: int, total_bytes: int, identity: Any = None) -> None:
+        """From a pickle. Formats before 39 have no identity."""
+        self.identity = identity and FileIdentity(*identity)
         self.path, self._step, self._has_looked = path, None, True
         self.is_lost = self._is_writable and owned.is_rebuilt(path)
         self._total_bytes = self._logged_bytes = total_bytes
         self.serve(raw)
+        self._check_file(position)
 
-    def note_restore(self) -> None:
-        pass
+    def note_checkpoint(self) -> int:
+        """Another may have moved its file. Returns its position."""
+        self._is_with_writer = True
+        has_file = self._is_real and self.identity and self.identity.is_of(self.descriptor)
+        if has_file and self.identity and self.path and not self.identity.is_at(self.path):
+            self.path = path_of(self.descriptor) or self.path
+        if self._is_author and self.path:
+            made.note_open([self.path])
+        return self.tell()
+
+    def note_restore(self, position: int | None) -> None:
+        """If it had a `position` in the image, its number is still its own, whatever file that has been opened on."""
+        if position is not None:
+            self.inode = inode_of(self.descriptor) or 0
+        if find(self.descriptor) is self:
+            self._check_file(position)
+
+    def _check_file(self, position: int | None) -> None:
+        """A restore has opened whatever has the path, or has made a file there."""
+        self.path, self._disk = self.path and owned.find(self.path), None
+        if not (self._is_real and self.identity and self.path) or self._is_orphan or disks.is_debugging():
+            return
+        if owned.is_rebuilt(self.path) or not self.identity.holds_near(self.path):
+            self.identity = FileIdentity.of(self.descriptor, self.path) if self._is_writable else None
+            return
+        if not self.identity.is_of(self.descriptor):
+            if not self._is_writable:  # It has the image's copy, unless the file itself can be found.
+                with contextlib.suppress(OSError), io.FileIO(self._locate(is_thorough=True)) as real:
+                    self._take(real.fileno(), is_real=True)
+                return
+            with io.FileIO(placeholder(position or 0)) as file:
+                self._take(file.fileno(), is_real=False)
+            if disks.is_put_back(self.path) and not owned.is_log(self._flags):
+                disks.take_away(self.path)
+            if self._is_exposed:
+                _lagging.add(self)
+                maps.call_after_waits(catch_up)
+        if position and self._is_author and fstat(self.descriptor).st_size <= position:  # It has been cut short since.
+            lseek(self.descriptor, position, os.SEEK_SET)
 
     def note_reopening(self, *, is_gone: bool) -> None:
         """An image has been restored. If the file `is_gone`, a placeholder has its number."""
@@ -384,8 +497,21 @@ class Handle:
             else:
                 entry = outside.keep(data, is_file=not self._is_writable)
             record(site, (position, entry))
+        self._note_sample(position, data)
         outside.touch(len(data), only_reads=not (self._is_writable or self._is_exposed))
         return data
+
+    def _note_sample(self, position: int, data: Any) -> None:
+        if data:
+            last = bytes(data[-_KEPT_BYTES:])
+            self._sample = position + len(data) - len(last), last
+
+    def keep_input(self) -> None:
+        """As the call that opened it ends. Later ones read on, and another may replace the file meanwhile."""
+        if self._has_looked or self._is_writable or not self._size_bytes or self._step != _current_step():
+            return
+        if self._size_bytes <= _MAX_EXPOSED_BYTES and find(self.descriptor) is self and self.era:
+            self._look(_MAX_EXPOSED_BYTES)
 
     def readall(self) -> bytes:
         return self.read()
@@ -398,6 +524,8 @@ class Handle:
 
     def _read_live(self, wanted_bytes: int, offset: int | None) -> bytes:
         self._go_live()
+        if not (self._is_real or self._is_copy or self._is_author):
+            self._require_path()
         if offset is not None:
             return pread(self.descriptor, wanted_bytes, offset)
         if wanted_bytes >= 0:
@@ -547,8 +675,8 @@ class Handle:
         return self._total_bytes
 
     def _note_appended(self, size_bytes: int) -> int:
-        if self._name in owned.appended:
-            owned.appended[self._name] += size_bytes
+        if self.path in owned.appended:
+            owned.appended[self.path] += size_bytes
         return size_bytes
 
     def write_at(self, data: Any, offset: int) -> int:
@@ -599,6 +727,8 @@ class Handle:
     def truncate(self, size_bytes: int | None = None) -> int:
         size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
         sync_appends(self.path or self._name)
+        if self.path and owned.is_log(self._flags):
+            owned.note_handling(self.path, is_done=Recorder.is_replaying() and not self.is_lost)
         if Recorder.is_recording():
             self._truncate(size_bytes)
         else:
@@ -636,7 +766,7 @@ class Handle:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
         self._is_exposed, self._is_changed = True, self._is_writable
         if not is_kept:  # Nothing counts what is appended by its number.
-            owned.appended.pop(self._name, None)
+            owned.appended.pop(self.path or "", None)
         if self.await_file:
             self._open_real()
         if self._is_readable and self._is_writable and self.path:
@@ -796,6 +926,10 @@ class Handle:
         finally:
             self._forget()
             close_descriptor()
+        # NFS and FUSE keep a file that is removed while open, under a hidden name, so its folder could not be removed.
+        if await_image and self._is_with_writer and not self._present_disk():
+            with unrecorded():
+                await_image()
         is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
@@ -831,61 +965,125 @@ class Handle:
     def _go_live(self, *, may_create: bool = False) -> None:
         """What comes next is not in the log."""
         if not self._is_writable and logs.is_apart(self._name):
-            self.path = logs.view(self._name)
+            self.path, self.identity = logs.view(self._name), None
         if self._is_copy:
             return self._leave_copy()
-        self._open_real(os.O_CREAT if may_create and (self._is_author or self._flags & os.O_CREAT) else 0)
-        unsure, self._unsure = self._unsure, []
-        for position, data in unsure:
-            ftruncate(self.descriptor, position) if data is None else write_all(self.descriptor, data, position)
+        if self._last_path and not self._is_real and not Recorder.is_replaying():
+            self._seek_other_name()
+        if self._is_orphan and self.path and not Recorder.is_replaying():
+            self._is_real = False
+        try:
+            self._open_real(is_thorough=self._is_orphan or not (self._is_writable and Recorder.is_replaying()))
+        except FileNotFoundError:
+            if not self._is_writable or self.await_file:
+                raise
+            self._do_without_file(may_create=may_create)
+        if self._unsure:
+            self._settle_unsure()
 
-    def _open_real(self, flags: int = 0) -> None:
+    def _settle_unsure(self) -> None:
+        """For an author."""
+
+    def _open_real(self, *, is_thorough: bool = False) -> None:
         if self.await_file:
             self.await_file()
+            self.identity = None
         if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
-            is_made = bool(flags & os.O_CREAT) and not disks.exists(self.path)
-            with unrecorded(), io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
-                if is_made or (self._is_writable and self._is_stand_in(real.fileno())):
-                    self._stand_in = self.path
-                    with contextlib.suppress(OSError):  # So that a later replay removes it, if this one dies.
-                        os.setxattr(real.fileno(), _STAND_IN, b"%x" % self._token)
-                self._take(real.fileno(), is_real=True)
+            with unrecorded():
+                self._return_to(self._locate(is_thorough=is_thorough))
 
-    def _is_stand_in(self, descriptor: int) -> bool:
+    def _locate(self, *, is_thorough: bool) -> str:
+        """Its file, wherever that lies now. Unless it `is_thorough`, it looks only in the same folder."""
+        path, file = self.path or "", self.identity
+        if not file or file.is_at(path) or disks.is_debugging():
+            return path
+        if is_known := file.holds_near(path):
+            found = next(filter(file.is_at, self.links), None)
+            found = found or file.find_near(path, self._resembles, is_thorough=is_thorough)
+        elif not disks.exists(path) and not file.disk:  # The folders that would show that have gone too.
+            found = file.find_near(path, self._resembles, is_thorough=is_thorough)
+        else:
+            return path
+        if found or not is_known or (not self._is_writable and self._is_alike(path)):
+            return found or path
+        reason = "The file that was open has been replaced" if disks.exists(path) else os.strerror(errno.ENOENT)
+        raise FileNotFoundError(errno.ENOENT, reason, self._name)
+
+    def _resembles(self, path: str) -> bool:
+        position, data = self._sample
         with contextlib.suppress(OSError):
-            return os.getxattr(descriptor, _STAND_IN) == b"%x" % self._token
+            return OwnFiles.read(path, [(position, len(data))]) == [data] if data else not os.path.getsize(path)
         return False
 
+    def _is_alike(self, path: str) -> bool:
+        """Whether it may be a copy of an input, as when that has been fetched again."""
+        with contextlib.suppress(OSError):
+            return os.path.getsize(path) == self._size_bytes and bool(self._sample[1]) and self._resembles(path)
+        return False
+
+    def _return_to(self, path: str, flags: int = 0) -> None:
+        """What an author has written to a file with no name may not all have reached this one."""
+        with io.FileIO(open_for_real(path, self._flags & ~_CREATING | flags, 0o666)) as real:
+            if self._is_orphan and self._is_author:
+                position = fstat(real.fileno()).st_size
+                while piece := pread(self.descriptor, _SMALL_FILE_BYTES, position):
+                    write_all(real.fileno(), piece, position)
+                    position += len(piece)
+            self._take(real.fileno(), is_real=True)
+        # A replay has yet to come to the work item's own moves, and follows those by the names in its log.
+        if not Recorder.is_replaying():
+            self.path = path
+        self.identity, self._is_orphan = FileIdentity.of(self.descriptor, path), False
+
+    def _do_without_file(self, *, may_create: bool) -> None:
+        """It has been removed or replaced, or moved far away. A log whose name is free is begun again."""
+        path, is_replaying = self.path or "", Recorder.is_replaying()
+        is_known = self.identity and self.identity.holds_near(path)
+        may_create &= not is_known or (owned.is_log(self._flags) and not is_replaying)
+        if may_create and self._flags & _CREATING and not disks.exists(path):
+            with unrecorded(), contextlib.suppress(FileNotFoundError):
+                return self._return_to(path, os.O_CREAT)
+        if not is_known or (not self._is_author and self._is_readable):  # It would read what is not there.
+            raise FileNotFoundError(errno.ENOENT, "The file that was open has gone", self._name)
+        if not self._is_orphan:
+            with unrecorded(), io.FileIO(nameless_file(os.path.dirname(path))) as file:
+                fcntl.fcntl(file, fcntl.F_SETFL, self._flags & os.O_APPEND)
+                ftruncate(file.fileno(), self.tell() if owned.is_log(self._flags) else 0)
+                self._take(file.fileno(), is_real=True)
+        self._is_real = self._is_orphan = True
+        if not is_replaying:
+            self.path = None
+            notices.warn(path, f"has been recovered, and cannot find its open file {path}. Its writes are dropped.")
+        return None
+
     def follow_move(self, path: str | None) -> None:
-        """If an earlier attempt made the move, this one may have opened another file under the old name."""
-        self.path = path
-        if not self._is_writable or self.is_lost or (self._is_real and self.inode == self.first_inode):
+        self._last_path = None if path or self.links else self.path
+        self.path = path or (self.links.pop() if self.links else None)
+        if self._last_path and self._is_real and find(self.descriptor) is self and fstat(self.descriptor).st_nlink:
+            self._seek_other_name()
+        if self._is_orphan and self.path and self.identity and self.identity.is_at(self.path):
+            with unrecorded():
+                self._return_to(self.path)
+
+    def _seek_other_name(self) -> None:
+        last, self._last_path = self._last_path or "", None
+        if self.identity and self.identity.holds_near(last):
+            self.path = self.identity.find_near(last, self._resembles)
+
+    def leave_scratch(self, *, is_move: bool) -> None:
+        """Its real file lives on, if it has been moved or has another name."""
+        if not (is_move or self.links) or find(self.descriptor) is not self:
             return
         with unrecorded():
-            if path is None and self.links:
-                self.path = path = self.links.pop()
-            if not self._is_real or find(self.descriptor) is not self or (path and not self._is_first_at(path)):
-                return
-            stand_in, self._stand_in = self._stand_in, None
-            found = disks.identity_of(stand_in) if stand_in else None
-            stand_in = stand_in if found and found[0] == self.inode else None
-            if path:
-                self._return_to(path, stand_in)
-            if stand_in:
-                os.unlink(stand_in)
-
-    def _is_first_at(self, path: str) -> bool:
-        return disks.is_at((self.first_inode, self.first_birth_ns), path)
-
-    def _return_to(self, path: str, stand_in: str | None) -> None:
-        """An author's earlier writes may not all have reached the first file."""
-        with io.FileIO(open_for_real(path, self._flags & ~_CREATING), "w") as first:
-            if stand_in and self._is_author:
-                with io.FileIO(stand_in) as written:
-                    written.seek(first.seek(0, os.SEEK_END))
-                    while piece := written.read(_SMALL_FILE_BYTES):
-                        write_all(first.fileno(), piece, written.tell() - len(piece))
-            self._take(first.fileno(), is_real=True)
+            size_bytes = fstat(self.descriptor).st_size
+            if self._is_author and size_bytes and not self._is_over():
+                self._unsure = [(0, OwnFiles.read(procfs.link_to(self.descriptor), [(0, size_bytes)])[0])]
+            with io.FileIO(placeholder(size_bytes)) as file:
+                self._take(file.fileno(), is_real=False)
+        self.is_lost = False
+        if self._is_exposed:
+            _lagging.add(self)
+            maps.call_after_waits(catch_up)
 
     def _require_path(self) -> None:
         if self.path is None:
@@ -897,6 +1095,8 @@ class Handle:
         if self._is_superseded and not is_at_start:
             return
         self._is_superseded = True
+        with contextlib.suppress(OSError), unrecorded():
+            self.path = self._locate(is_thorough=True) if self.path else None
         with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
             size_bytes = fstat(self.descriptor).st_size
             is_rewritten = is_at_start and fstat(real.fileno()).st_ino == self.first_inode

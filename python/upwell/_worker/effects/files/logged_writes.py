@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import os
 from os import fstat, ftruncate, lseek, pwrite, write
 from typing import Any
@@ -11,7 +12,9 @@ from upwell._worker.effects.files.handles import Handle, _Written, write_all
 from upwell._worker.replay import (
     disks,
     logs,
+    made,
     owned,
+    pieces,
     rebuilding,
 )
 from upwell._worker.replay.outside import Request
@@ -53,40 +56,76 @@ class LoggedWriter(Handle):
 
     def _truncate(self, size_bytes: int) -> None:
         if (request := Request(self._others ^ 2)).is_logged:
-            request.outcome()
-            if self.is_lost or not self._is_real:
+            if (disk := request.outcome()) and not self.is_lost and self._is_to_be_redone(disk):  # Format 38 has none.
+                self._open_real(is_thorough=True)
+                ftruncate(self.descriptor, size_bytes)
+            elif self.is_lost or not self._is_real:
                 ftruncate(self.descriptor, size_bytes)
         else:
             self._go_live()
             request.begin()
-            request.carry_out(lambda: ftruncate(self.descriptor, size_bytes), lambda _: disks.sync(self.descriptor))
+            request.carry_out(lambda: ftruncate(self.descriptor, size_bytes), lambda _: self._sync_on_disk())
+
+    def _sync_on_disk(self) -> disks.Disk:
+        disks.sync(self.descriptor)
+        return self._present_disk()
+
+    def _is_on_another(self, disk: disks.Disk) -> bool:
+        is_moved = disk and self.path and self._present_disk() not in ((), disk)
+        return bool(is_moved and disks.is_another(self.path or "", disk) and owned.is_lost(self.path or "", disk))
+
+    def _is_to_be_redone(self, disk: disks.Disk) -> bool:
+        if not self._is_on_another(disk) or not owned.has(self.path or ""):
+            return False
+        owned.note_handling(self.path or "")
+        return True
 
     def _is_missing(self, past: _Written) -> bool:
-        is_moved = past.disk and self._present_disk() not in ((), past.disk)
-        if not self.is_lost and not (is_moved and self.path and disks.is_another(self.path, past.disk)):
+        if not self.is_lost and not self._is_on_another(past.disk):
             return False
         if owned.is_log(self._flags):
             return self.path is not None
         if not self.is_lost:
             if not owned.has(self.path or ""):
                 return False
-            self._open_real()
-        # An earlier recovery on this machine may have made the append again.
+            self._open_real(is_thorough=True)
+        # An attempt may have made the append here, and died in the act.
         return not (self._flags & os.O_APPEND and fstat(self.descriptor).st_size >= past.position)
+
+    def _append_to_own(self, path: str, piece: Piece) -> None:
+        def append() -> None:
+            with io.FileIO(path, "a+") as file:
+                end = fstat(file.fileno()).st_size
+                is_there = end > piece.position and not owned.is_rebuilt(path)
+                rest = piece.data[pieces.found_bytes(file, piece) if is_there else 0 :]
+                try:
+                    write_all(file.fileno(), rest, end)
+                except OSError:
+                    file.truncate(end)
+                    raise
+                logs.note(path, fstat(file.fileno()).st_ino, max(end + len(rest) - len(piece.data), 0), len(piece.data))
+
+        rebuilding.persist(path, append)
+        made.note_open([path])
 
     def _write_again(self, data: Any, logged_bytes: int) -> int:
         """The log has it, with that size."""
         if self._is_redone and not owned.is_log(self._flags):
+            self._note_sample(self.tell(), data)
             return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
         assert self._last
         position, past = lseek(self.descriptor, logged_bytes, os.SEEK_CUR) - logged_bytes, self._last[1]
+        self._note_sample(position, data)
         self._replayed_line = bytes(data) if self._is_estimated else b""
         inode, is_log = past.inode or self.first_inode, bool(past.disk) and owned.is_log(self._flags)
         is_exact = not (self.is_trace or self._is_estimated)
         if self.path and (self._is_redone or (is_log and (not is_exact or len(data) <= MAX_HELD_BYTES))):
             span_bytes = 0 if logged_bytes == len(data) else logged_bytes
             piece = Piece(0, past.disk, inode, position, bytes(data), is_exact, (), span_bytes, logs.waiter())
-            (logs.append_again if self._is_redone else logs.note_piece)(self.path, piece)
+            if self._is_redone and owned.is_only_its_own(self.path):
+                self._append_to_own(self.path, piece)
+            else:
+                (logs.append_again if self._is_redone else logs.note_piece)(self.path, piece)
         elif self.path and owned.is_log(self._flags) and self._present_disk():
             logs.note(self.path, inode, position, logged_bytes)
         return len(data)

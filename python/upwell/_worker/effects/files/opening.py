@@ -7,6 +7,7 @@ import contextlib
 import errno
 import fcntl
 import functools
+import gc
 import io
 import itertools
 import os
@@ -19,7 +20,7 @@ from typing import Any, NamedTuple
 
 from upwell._core import procfs
 from upwell._core.recording import exempted, replayed, site_of, unrecorded
-from upwell._native import Nondeterminism, Recorder, Shim, birth_ns
+from upwell._native import Nondeterminism, Recorder, Shim
 from upwell._worker.effects.files import (
     appenders,
     authors,
@@ -42,6 +43,7 @@ from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import contested_files, disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
+from upwell._worker.replay.identities import FileIdentity
 from upwell._worker.replay.outside import Request
 
 _USES = {
@@ -71,6 +73,16 @@ class _Opened(NamedTuple):
     inode: int
     disk: disks.Disk
     born_ns: int = 0
+    place: str | None = None
+    """Where it really lay, if its path led through a link."""
+    identity: tuple[Any, ...] | None = None
+    era: int = 0
+    """See `authors.era`. Formats before 39 have none of these three."""
+
+    def file(self) -> FileIdentity | None:
+        if self.identity:
+            return FileIdentity(*self.identity)
+        return FileIdentity(self.inode, self.born_ns, self.disk) if self.token else None
 
     def is_afresh(self, flags: int) -> bool:
         """Whether the file had nothing of anybody else's in it."""
@@ -105,13 +117,18 @@ def install() -> None:
     changes.install()
     when_imported("tempfile", _record_temporary_files)
     when_imported("numpy", _record_array_writes)
-    for module, alias in ("bz2", "_builtin_open"), ("tarfile", "bltn_open"):
-        if module in sys.modules:  # It has kept the real one.
-            setattr(sys.modules[module], alias, builtins.open)
+    _replace_kept_openers()
     accessor = getattr(sys.modules.get("pathlib"), "_NormalAccessor", None)  # In Python 3.10, it has kept them all.
     for name, real in list(vars(accessor).items()) if accessor else ():
         if type(real) is type(len):
             setattr(accessor, name, staticmethod(getattr(io if name == "open" else os, name)))
+
+
+def _replace_kept_openers() -> None:
+    """The modules that have been imported by now, as NumPy is, may have the real one in a variable or a table."""
+    for holder in filter(lambda it: type(it) is dict and "__wrapped__" not in it, gc.get_referrers(_real_open)):
+        if not str(holder.get("__name__")).startswith(("upwell.", "_io", "tokenize")):
+            holder.update({key: builtins.open for key, it in holder.items() if it is _real_open})
 
 
 def new_handle(descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> Handle:
@@ -250,9 +267,9 @@ def _open_stray(file: Any, flags: int) -> int:
         descriptor = _fresh(open_for_real(owned.follow(file, path), flags, 0o666))
         first = _describe(descriptor, path, is_change=True)
         if first.size_bytes is not None:
-            owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
+            owned.note_opening(first.place or os.path.normpath(path), flags, is_afresh=first.is_afresh(flags))
     if first.size_bytes is not None and owned.is_log(flags):
-        new_handle(descriptor, path, flags, first.token)
+        _handle_of(first, descriptor, path, flags)
     return descriptor
 
 
@@ -305,6 +322,8 @@ def open_descriptor(
         handles.sync_appends(path)
     if flags & os.O_ACCMODE:
         Nondeterminism.cover_if_watched(path)
+    if flags & os.O_ACCMODE and not owned.is_log(flags) and owned.plain_logs:
+        owned.note_handling(disks.real_path(path))
     if flags & os.O_TRUNC:
         owned.release(path)
     file = logs.view(path) if not is_change and logs.is_apart(path) else owned.follow(file, path)
@@ -342,20 +361,33 @@ def open_descriptor(
             outside.touch_unrecorded()
         return descriptor
     if flags & os.O_TRUNC:
-        disks.note_creation(path, first.token, is_logged=False)
+        handles.note_rewrite(first.place or os.path.normpath(path))
+        disks.note_creation(path, first.token, first.disk, is_logged=False)
     if first.is_afresh(flags):
         owned.note_birth(path, first.token, is_logged=False)
-    owned.note_opening(owned.find(path), flags, is_afresh=first.is_afresh(flags))
-    new_handle(descriptor, path, flags, first.token).begin(first.size_bytes, is_logged=False)
+    owned.note_opening(first.place or os.path.normpath(path), flags, is_afresh=first.is_afresh(flags))
+    _handle_of(first, descriptor, path, flags).begin(first.size_bytes, is_logged=False)
     return descriptor
+
+
+def _handle_of(first: _Opened, descriptor: int, path: str, flags: int) -> Handle:
+    """For a file that has just been opened for the first time."""
+    handle = new_handle(descriptor, path, flags, first.token)
+    handle.path, handle.identity, handle.era = first.place or os.path.normpath(path), first.file(), first.era
+    return handle
 
 
 def _describe(descriptor: int, path: str, is_change: bool) -> _Opened:
     status, token = fstat(descriptor), site_of(entropy.real_urandom(8)) if is_change else 0
     # A file of /sys has a nominal size, and changes without growing older. So each read is recorded, as in /proc.
     size_bytes = (0 if path.startswith("/sys/") else status.st_size) if handles.is_regular(descriptor) else None
+    if size_bytes is None or path.startswith(("/proc/", "/sys/")):
+        return _Opened(token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else ())
+    place = handles.path_of(descriptor) or path
+    file = FileIdentity.of(descriptor, place)
+    other = None if place == os.path.normpath(path) else place
     return _Opened(
-        token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else (), birth_ns(descriptor) or 0
+        token, size_bytes, file.inode, file.disk if is_change else (), file.born_ns, other, tuple(file), authors.era()
     )
 
 
@@ -366,29 +398,51 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         except FileNotFoundError:
             return _fresh(folders.placeholder(path))
     if flags & os.O_TRUNC or is_temporary:
-        disks.note_creation(path, first.token, is_logged=True, is_temporary=is_temporary)
+        disks.note_creation(path, first.token, first.disk, is_logged=True, is_temporary=is_temporary)
     if is_afresh := first.is_afresh(flags):
         owned.note_birth(path, first.token, is_logged=True)
     descriptor = None
     if flags & os.O_RDWR and flags & (os.O_TRUNC | os.O_EXCL) and _is_updated(place := owned.find(path), first.inode):
         owned.set_aside(place, owned.work_item_name())
         owned.note_rebuilt(place)
-    if first.token and owned.is_lost(path, first.disk) and not first.is_exported(path):
+    if first.token and owned.is_lost(_written_by(first, path), first.disk) and not first.is_exported(path):
         with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
             descriptor = rebuilding.persist(path, lambda: _open_lost(first, path, flags, mode, is_temporary))
         is_afresh &= descriptor is not None
-    owned.note_opening(owned.find(path), flags, is_afresh=is_afresh)
+        place = disks.real_path(owned.find(path))
+        is_there = descriptor is not None
+        file = first.file() if disks.is_remade(place) else FileIdentity.of(descriptor, place) if descriptor else None
+    else:
+        place, file = _where_it_was(first, path), first.file()
+        file = None if owned.is_rebuilt(place) or disks.is_remade(place) else file
+        is_there = file is not None and file.is_at(place)
+    owned.note_opening(place, flags, is_afresh=is_afresh, is_there=is_there)
     is_lost = descriptor is not None
+    if flags & os.O_TRUNC:
+        handles.note_rewrite(place)
     if descriptor is None:
         descriptor = handles.placeholder(first.size_bytes)
     elif is_temporary:
         _require_ownership(fstat(descriptor), path)
     handle = new_handle(descriptor, path, flags, first.token, is_real=is_lost)
+    handle.path, handle.identity, handle.era = place, file, first.era
     handle.is_lost, handle.first_inode, handle.first_birth_ns = is_lost, first.inode, first.born_ns
     if first.token and first.size_bytes and flags & os.O_RDWR and not is_lost and disks.is_another(path, first.disk):
         handle.forbid_creation()
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
+
+
+def _written_by(first: _Opened, path: str) -> str:
+    """A link, which may itself be scratch, stands for the file that it leads to."""
+    return disks.real_path(path) if first.place and disks.is_link(path) else path
+
+
+def _where_it_was(first: _Opened, path: str) -> str:
+    """Its path may lead elsewhere by now. But another machine may mount its disk at another place."""
+    file, now = first.file(), os.path.normpath(path) if path.startswith("/proc/") else disks.real_path(owned.find(path))
+    then = owned.find(first.place or os.path.normpath(path)) if first.identity else now
+    return then if file and not file.is_at(now) and file.holds_near(then) else now
 
 
 def _is_updated(path: str, inode: int) -> bool:
@@ -401,7 +455,7 @@ def _is_updated(path: str, inode: int) -> bool:
 
 def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: bool) -> int | None:
     """The file to which the logged writes are made again, if any is. It is never another's."""
-    place, is_afresh = owned.find(path), first.is_afresh(flags)
+    place, is_afresh = owned.find(path := _written_by(first, path)), first.is_afresh(flags)
     if is_afresh:
         rebuilding.keep_order(path)
     if not owned.has(place) and not owned.is_childs(place, first.size_bytes or 0):
@@ -409,8 +463,11 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: b
             _require_ownership(os.lstat(place), place)
             owned.set_aside(place, owned.work_item_name())
         is_taken = disks.exists(place)
-        if owned.is_log(flags) and owned.is_marked(place, owned.work_item_name()):  # Others may have added to it since.
-            return open_for_real(place, flags & ~os.O_EXCL, mode)
+        if owned.is_log(flags) and owned.is_marked(place, owned.work_item_name()):
+            if not is_afresh or owned.was_plain_log(place):  # Others may have added to it since.
+                return open_for_real(place, flags & ~os.O_EXCL, mode)
+            owned.set_aside(place, owned.work_item_name())
+            is_taken = False
         if owned.is_log(flags) and (is_taken or not is_afresh):  # Its lines are left to `logs`.
             return None
         if flags & os.O_APPEND and not is_afresh:
@@ -498,7 +555,7 @@ def _record_temporary_files(tempfile: Any) -> None:
 
         made.note(name)
         disk = request.outcome() if request.is_logged else request.carry_out(make)
-        disks.note_creation(name, site_of(name), is_logged=request.is_logged, is_temporary=True)
+        disks.note_creation(name, site_of(name), disk, is_logged=request.is_logged, is_temporary=True)
         owned.note_birth(name, site_of(name), is_logged=request.is_logged)
         if request.is_logged and owned.is_lost(name, disk):
             with unrecorded():
@@ -526,10 +583,16 @@ def _record_temporary_files(tempfile: Any) -> None:
                 return descriptor
 
             token = site_of(name)
-            descriptor = request.carry_out(make, lambda it: _describe(it, name, True)._replace(token=token))
-            disks.note_creation(name, token, is_logged=False, is_temporary=True)
+            opened: list[_Opened] = []
+
+            def entry_of(descriptor: int) -> _Opened:
+                opened.append(_describe(descriptor, name, True)._replace(token=token))
+                return opened[0]
+
+            descriptor = request.carry_out(make, entry_of)
+            disks.note_creation(name, token, opened[0].disk, is_logged=False, is_temporary=True)
             owned.note_birth(name, token, is_logged=False)
-            new_handle(descriptor, name, flags, token).begin(0, is_logged=False)
+            _handle_of(opened[0], descriptor, name, flags).begin(0, is_logged=False)
         owned.note_temporary(name)
         handles.by_descriptor[descriptor].fileno(is_kept=True)
         return descriptor, path

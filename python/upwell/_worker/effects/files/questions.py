@@ -117,7 +117,7 @@ def _asking(real: Any, name: str) -> Any:
         is_within_move = asker[0].f_globals is vars(shutil)  # Its logged parts follow, so it must take the same branch.
         if was_there and disk and rewrites.note_presence(path):
             return was_there
-        if not was_there or is_within_move or disks.is_remade(path) or not owned.is_lost(path, disk):
+        if not was_there or is_within_move or disks.is_remade(path) or not owned.may_be_lost(path, disk):
             return was_there
         with unrecorded():  # What was on a lost disk is gone, and must be made again.
             return ask()

@@ -149,7 +149,7 @@ def note_logs() -> None:
     for path, is_made, appended_bytes in ChildChanges.take_touched(None):
         made.note_changes([path], are_trees=is_made)
         if appended_bytes is None:
-            owned.appended.pop(path, None)
+            owned.note_handling(path)
         elif is_made or path in owned.appended:
             owned.appended[path] = (0 if is_made else owned.appended[path]) + appended_bytes
             owned.note_use()

@@ -145,7 +145,7 @@ class _Trace(NamedTuple):
     def _lost(self) -> list[str]:
         """A folder that is mounted in another way passes for another disk, though it has the very same files."""
         identities = dict(self.identities)
-        lost = (path for path, disk in self.changed if _is_lost(path, disk))
+        lost = (path for path, disk in self.changed if owned.is_lost_to_child(path, disk))
         return [path for path in lost if not owned.is_as_left(path, identities.get(path))]
 
     def put_back(self) -> _Trace:
@@ -170,11 +170,6 @@ class _Trace(NamedTuple):
             if copies.checksum_of(owned.find(path)) != checksum:
                 return notices.diverge(f"{path} was lost with a disk, and its command has now made another")
         return None
-
-
-def _is_lost(path: str, disk: disks.Disk) -> bool:
-    """A file that has gone from a temporary folder is no sign that the command has left nothing elsewhere."""
-    return owned.is_lost(path, disk) if owned.starts_over else disks.is_lost(path, disk)
 
 
 class _Watch:
@@ -239,7 +234,7 @@ class _Watch:
         logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
         trace = _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
         trace = trace._replace(printed=self._printed())
-        _note_changes(trace)
+        _note_changes(trace, is_logged=False)
         local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
         trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
         is_lasting = ChildChanges.has_lasting() and any(disks.exists(it) and not disks.is_folder(it) for it in changed)
@@ -265,7 +260,7 @@ class _Watch:
         if process.script and (printed := outside.fetch(trace.printed)):
             process.script.output.repeat(printed)
         identities = dict(trace.identities)
-        _note_changes(trace)
+        _note_changes(trace, is_logged=True)
         for path, disk in trace.changed:
             if path in trace.made and (not disks.is_lost(path, disk) or owned.is_as_left(path, identities.get(path))):
                 owned.note_all(path)
@@ -277,7 +272,12 @@ class _Watch:
                 os.lseek(descriptor, position, os.SEEK_SET)
 
 
-def _note_changes(trace: _Trace) -> None:
+def _note_changes(trace: _Trace, *, is_logged: bool) -> None:
+    for path, _ in trace.changed:
+        if path not in trace.logs and not disks.is_folder(path):
+            owned.note_handling(path, is_done=is_logged)
+        elif path in trace.logs and path in trace.made:
+            owned.note_new_log(path, is_there=not is_logged)
     made.note_changes(path for path, _ in trace.changed)
     made.note_changes(trace.made, are_trees=True)
 

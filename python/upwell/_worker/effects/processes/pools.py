@@ -98,7 +98,7 @@ def _wrap(input_stream: Any, function: Any) -> Any:
             return functools.partial(_run_again, function, result)
         (products,) = input_streams.run_as(input_stream, recall, _PRODUCTS) or (_Products({}, None),)
         use.written.update(path for path, disk in changed if disk)
-        lost = [path for path, disk in changed if path and disks.is_lost(path, disk)]
+        lost = [path for path, disk in changed if path and owned.is_lost_to_child(path, disk)]
         if input_streams.run_as(input_stream, _put_back, products, lost) or len(lost) < len(changed):
             return functools.partial(_fail if has_failed else _give, result)
         for path in lost:

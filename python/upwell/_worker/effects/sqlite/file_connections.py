@@ -184,7 +184,7 @@ def _open_file(connection: Connection, asker: Any, database: Any, path: str, opt
             disks.sync(os.path.dirname(path))
         return
     disk = request.outcome()
-    if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, disk):
+    if (is_new := recall(site_of("new database", path))) and not owned.is_lost(path, disk):
         owned.note_birth(path, site_of(path), is_logged=True)
         _note_journals(path)
     attachment, may_be_lost = thread.attachment or process.attachment, _may_be_lost(path, disk)

@@ -1,0 +1,30 @@
+# Open files, by their identity
+
+## The problem
+
+A replay, a pickle and an image each opened a file again by its path. A descriptor outlives its path: the file is renamed, its folder is, a link moves on, or another file takes the name. The recovered work then wrote into a stranger's file, or into none (F7021 to F7024, F7030, F7042 and F7053). [B5802](bugs/B5802-replay-writes-to-an-old-name.md) had mended one such case, by making a stand-in under the old name and removing that later.
+
+## The design
+
+An opening logs its file's `FileIdentity` (`replay/identities.py`): the disk, the inode and the birth. It also logs where the file really lay. Every way back goes through `Handle._locate`, and a restore checks what it has been given.
+
+| What is found | A writer | A reader |
+|---|---|---|
+| The file, at its path or up to two folders above | Goes on | Goes on |
+| Another disk | The work's own file as rebuilt, or the machine's own log | The file of that name |
+| Nothing, or another file | A file with no name, and a warning. A log whose name is free is begun again | Its recorded copy, or an error |
+
+So a replay no longer makes a stand-in under a user's name.
+
+## Options
+
+| Question | Weighed | Chosen |
+|---|---|---|
+| `open_by_handle_at`? | It finds a file anywhere, but needs root | A search, of at most 100,000 names |
+| When to search widely? | A replay of a thousand episodes that each remove their file would search a thousand times | Only for a use that the log lacks. Until then, only the file's own folder |
+| Trust an inode on a shared disk? | Some FUSE mounts number their files anew for each client. Every write after a move would be dropped | Only with a birth, or if one of the two folders above has kept its number |
+| A match with no birth, under another name? | The inode may have been given to a stranger's file | It must have the last bytes that the handle read or wrote |
+
+## What it costs
+
+An opening makes about five more system calls, and its entry is about 60 bytes longer. Writes and appends make none.
