@@ -97,7 +97,8 @@ def main() -> bool:
         folder = Path(name)
         for each in "inputs", "traces":
             (folder / each).mkdir()
-        os.environ.update(FOLDER=name, UPWELL_TRACE_NOISE=f"{name}/traces", PYTHONPATH=str(Path(__file__).parents[2]))
+        paths = os.pathsep.join([str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH", "")]).rstrip(os.pathsep)
+        os.environ.update(FOLDER=name, UPWELL_TRACE_NOISE=f"{name}/traces", PYTHONPATH=paths)
         os.environ[shims.VARIABLE] = args.without_shim or ""
         cluster = faults.StruckCluster(folder / "cluster", _CPUS)
         try:

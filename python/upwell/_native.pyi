@@ -1653,6 +1653,8 @@ class Gate:
         any more."""
     def report_obstacle(self, reason: str) -> None:
         """The node fails the steps that are running, and then ends this worker."""
+    def is_closed(self) -> bool:
+        """Whether even inputs and turns wait for the next output snapshot."""
     def is_quiet(self) -> bool:
         """Whether a step is running, and an output snapshot of this moment would go with no call, item or reply."""
     def give_up(self) -> None:

@@ -115,6 +115,10 @@ impl Gate {
         self.client().report_obstacle(reason, false).or_raise()
     }
 
+    fn is_closed(&self) -> bool {
+        self.client().is_closed()
+    }
+
     fn is_quiet(&self) -> PyResult<bool> {
         self.client().is_quiet().or_raise()
     }

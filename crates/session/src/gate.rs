@@ -576,6 +576,11 @@ impl<I: RecordedInputs> Session<I> {
         self.is_covered() && !self.gate.is_in_reserve
     }
 
+    /// Whether even inputs and turns wait for the next output snapshot.
+    pub fn is_gate_closed(&self) -> bool {
+        self.gate.position == Position::Closed
+    }
+
     pub fn is_gated(&self) -> bool {
         !self.gate.is_idle()
     }

@@ -1,4 +1,4 @@
-# Bug S7014: open.
+# Bug S7014: fixed.
 """A threaded actor names a folder by a native draw. Its worker is killed while its first such call waits for a
 snapshot. The call fails. Takes: one ordinary fault, in a window of the actor's first change. Seen:
 `NondeterminismError: ... it came to a change to ... in place of those that it had made`, though no folder had been

@@ -176,6 +176,10 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_gated())
     }
 
+    pub fn is_closed(self) -> bool {
+        self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_gate_closed())
+    }
+
     /// Whether the node has kept one with its last outputs.
     pub fn is_covered(self) -> bool {
         self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_covered())

@@ -210,14 +210,16 @@ class OutputSnapshots:
         self._calm = self._calm or Calm()
 
     def begin_for_escape(self, cause: str, *, lasts: bool) -> None:
-        """The gate closes at once, so that no later turn enters the log without an output snapshot."""
+        """The gate closes at once, so that no later turn enters the log without an output snapshot. Another cause may
+        have left it ajar, which lets turns and inputs pass."""
         with self._switch:
             was_open = self._attachment is None
             if not self._is_for_life:
                 self.overhead.cause = cause
             self.begin(is_precaution=not Races.has_any(), lasts=lasts)
-            if was_open and self._attachment is not None:
+            if self.cover_outputs() and not self.gate.is_closed():
                 self._cover(False)
+            if was_open and self._attachment is not None:
                 with unrecorded():
                     nondeterminism.trace(f"Output snapshots begin: {cause}")
 
