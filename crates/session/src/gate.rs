@@ -72,6 +72,11 @@ fn outdates_chain(request: &Request) -> bool {
     matches!(class_of(request), Class::Output | Class::Rider) && !matches!(request.op, Op::Release(_) | Op::Flush)
 }
 
+/// The same for a process that is ending, and stores its last output on its lease. Only its result can show that.
+fn outdates_chain_at_exit(request: &Request) -> bool {
+    outdates_chain(request) && !matches!(request.op, Op::Put { kind: PutKind::Code, .. } | Op::Pin(_))
+}
+
 fn is_print(request: &Request) -> bool {
     class_of(request) == Class::Print
 }
@@ -206,9 +211,7 @@ impl Gate {
     }
 
     fn must_hold(&mut self, request: &Request) -> bool {
-        // No history has these, and only a later output could show them.
-        let is_on_lease = request.within.is_none() && matches!(request.op, Op::Put { .. } | Op::Pin(_));
-        if self.owes_notice && outdates_chain(request) && !is_on_lease {
+        if self.owes_notice && outdates_chain_at_exit(request) {
             self.give_owed_notice();
         }
         let is_exempt =
@@ -387,7 +390,7 @@ impl<I: RecordedInputs> Session<I> {
     /// all.
     pub fn open_gate_for_exit(&mut self) {
         self.sort_outputs();
-        let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain(it));
+        let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain_at_exit(it));
         if is_idle && self.gate.sealed.is_none() && self.is_covered() {
             let gate = &mut self.gate;
             let turns: VecDeque<_>;
