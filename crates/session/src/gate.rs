@@ -248,8 +248,12 @@ impl Gate {
                 if self.has_spare_holds {
                     (self.unsent_holds, self.is_stale) = (None, true);
                 }
+                // The image takes inputs into the log, and draws off the books, that the chain would make anew. A
+                // recovery still goes on from that, so no print may leave before the next output snapshot.
+                self.has_printed_draw |= self.position == Position::Closed;
+                self.is_stale |= self.held.iter().any(|(it, _)| is_print(it));
                 if self.has_holding() && self.sealed.is_none() {
-                    self.release_those(|request| !matches!(request.op, Op::Release(_) | Op::Hold(_)));
+                    self.release_those(|it| !matches!(it.op, Op::Release(_) | Op::Hold(_)) && !is_print(it));
                 }
                 self.has_holding() && self.sealed.is_some()
             }
