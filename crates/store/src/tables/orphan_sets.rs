@@ -16,6 +16,7 @@ use super::work_item::WorkItem;
 use super::{Effect, Tables, actor_messages};
 
 const KEEPS_LATE_GROUPS_SINCE: u32 = 37;
+pub(super) const ENDS_IN_ORDER_SINCE: u32 = 39;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct OrphanSets {
@@ -122,6 +123,8 @@ pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool,
     let (actor, driver) = (spec.id.actor(), spec.driver);
     if matches!(by, By::Lease { driver: true, .. }) {
         note_actor(d.tables, driver, actor);
+    } else if has_detached_maker && d.tables.format >= ENDS_IN_ORDER_SINCE {
+        // It ends with its last handle.
     } else if is_group && !is_detached(d.tables, by) {
         d.send(driver.shard, ShardMessage::OrphanSet(driver, Word::Keep(actor.task.group())));
     } else if !is_group && !has_detached_maker && matches!(by, By::Step { .. }) {
