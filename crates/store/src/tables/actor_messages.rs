@@ -5,6 +5,7 @@ use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
 use super::actor::Fence;
 use super::delivery::Delivery;
+use super::orphan_sets::ENDS_IN_ORDER_SINCE;
 use super::record::{ActorMessage, Kill, ShardMessage};
 use super::{Effect, cancel, crashes, groups};
 
@@ -39,20 +40,18 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
         return turn_away(d, actor, actor_message, &death);
     };
     let state = work_item.actor.as_ref().expect("it is an actor");
+    let has_hooks_to_run = state.has_shutdown_hook() && work_item.has_state();
+    let is_busy = work_item.indices().rev().any(|index| work_item.is_open(index));
+    let ends_in_order = d.tables.format >= ENDS_IN_ORDER_SINCE;
     match (actor_message, state.death.clone()) {
         // Its hooks have had a handle to it.
         (ActorMessage::End, None) if state.is_dismissed => {}
-        (ActorMessage::End, death) => {
-            if !state.has_shutdown_hook() || death.is_some() || !work_item.has_state() {
-                return end(d, actor);
-            }
-            work_item.dismiss(d.lsn);
-            let state = work_item.actor.as_ref().expect("it is an actor");
-            if let Some(key) = state.options().name.as_ref().map(|name| name.key.clone()) {
-                d.send(actor.task.owner(), ShardMessage::Ended { actor, key, killer: None });
-            }
-            d.effects.push(Effect::Called(actor.task));
+        (ActorMessage::Orphan | ActorMessage::Expel, None) if ends_in_order && state.is_dismissed => {}
+        (ActorMessage::End, None) if has_hooks_to_run => dismiss(d, actor),
+        (ActorMessage::Orphan | ActorMessage::Expel, None) if ends_in_order && has_hooks_to_run && !is_busy => {
+            dismiss(d, actor)
         }
+        (ActorMessage::End, _) => end(d, actor),
         (ActorMessage::Probe { asker, lost }, _) => {
             if state.route().any(|shard| shard == lost) {
                 d.send(asker, ShardMessage::ActorLost(actor));
@@ -84,7 +83,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
         }
         (ActorMessage::Expel, None) => {
             let (driver, class, death) = (state.spec.driver, state.spec.label.clone(), state.died("its job has ended"));
-            if work_item.indices().rev().any(|index| work_item.is_open(index)) {
+            if is_busy {
                 let text = format!(
                     "The actor {class} was still busy long after the script had ended, and has been ended. To let \
                      its calls finish, get their results in the script, or submit it with a longer --linger-s."
@@ -106,6 +105,17 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
     }
 }
 
+/// It takes no more calls, and lives on only to run its hooks and finish its files.
+fn dismiss(d: &mut Delivery, actor: ActorId) {
+    let work_item = d.tables.work_items.named(actor.task);
+    work_item.dismiss(d.lsn);
+    let state = work_item.actor.as_ref().expect("it is an actor");
+    if let Some(key) = state.options().name.as_ref().map(|name| name.key.clone()) {
+        d.send(actor.task.owner(), ShardMessage::Ended { actor, key, killer: None });
+    }
+    d.effects.push(Effect::Called(actor.task));
+}
+
 /// A dismissed actor's worker has run its hooks.
 pub(super) fn queue_shutdown_hook(d: &mut Delivery, actor: ActorId) {
     d.effects.push(Effect::Dismissed(actor.task));
@@ -117,7 +127,7 @@ pub(super) fn expect_shutdown_hook(d: &mut Delivery, actor: TaskId) {
     state.spec.extra_options.get_or_insert_default().has_shutdown_hook = true;
 }
 
-/// No handle is left, so neither is a tombstone.
+/// No handle is left, or none that its program will use, so neither is a tombstone.
 fn end(d: &mut Delivery, actor: ActorId) {
     let state = d.tables.work_items.named(actor.task).actor.as_mut().expect("it is an actor");
     state.is_dismissed = false;
