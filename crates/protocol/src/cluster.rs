@@ -350,11 +350,12 @@ impl View {
     }
 
     /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with
-    /// fewer.
+    /// fewer. They must not all be spot machines, unless there are no others.
     pub fn has_room_elsewhere(&self) -> bool {
-        let roomy =
-            self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.health.room == Room::Enough);
-        roomy.map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.copies_to_save()
+        let living = || self.members.values().filter(|it| it.alive);
+        let roomy = || living().filter(|it| it.duty == Duty::Working && it.health.room == Room::Enough);
+        roomy().map(|member| &member.info.machine).collect::<Set<_>>().len() >= self.copies_to_save()
+            && (roomy().any(|it| !it.info.is_spot()) || living().all(|it| it.info.is_spot()))
     }
 
     pub fn is_crowded_out(&self, node: NodeId) -> bool {
