@@ -39,8 +39,10 @@ pub fn own_reads() -> (u64, u64) {
     })
 }
 
+/// Its flag changes nothing. By that a snapshot tells it from a descriptor that the user has of the same file.
 fn open_for_life(path: &str) -> Option<File> {
-    let file = File::open(path).ok()?;
+    use std::os::unix::fs::OpenOptionsExt;
+    let file = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(path).ok()?;
     Some(rustix::io::fcntl_dupfd_cloexec(&file, FIRST_OF_ENGINE).map_or(file, File::from))
 }
 

@@ -20,7 +20,7 @@ _STORE_MAPPINGS = ["/memfd:upwell"]
 _CACHE_MAPPINGS = ["/mesa_shader_cache/index", "/hsperfdata_"]
 """Mesa's hints of which shaders it has compiled, and a JVM's counters. No result rests on sharing them."""
 _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
-"""What the session reads for its own sake, and opens again."""
+"""What the session reads for its own sake, and opens again. It marks its descriptors by `O_NOFOLLOW`."""
 
 _inherited = [0, 1, 2]
 """The standard streams that the last snapshot has left to the worker which restores it."""
@@ -80,7 +80,7 @@ def note_streams() -> None:
 def exclusions(left: Collection[int]) -> dict[str, Any]:
     """The options of a capture that leaves these descriptors, and the engine's own things, to the restored process."""
     streams = _standard_streams(descriptors := open_descriptors())
-    gauges = [it.number for it in descriptors if _GAUGES.fullmatch(it.path)]
+    gauges = [it.number for it in descriptors if it.flags & os.O_NOFOLLOW and _GAUGES.fullmatch(it.path)]
     _inherited[:] = [it for it in streams if it in left or streams[it] == _streams.get(it)]
     return {
         "inherit_fds": _inherited[:],
