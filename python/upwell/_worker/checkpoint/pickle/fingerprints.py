@@ -12,6 +12,7 @@ import itertools
 import logging
 import os
 import sys
+import weakref
 import zlib
 from collections.abc import Iterable
 from types import BuiltinFunctionType, MethodType, MethodWrapperType
@@ -66,6 +67,8 @@ def draw(outline: Outline, place: int, value: Any, *, is_wary: bool = False) -> 
     found = _walk(value, limits)
     parts = [(it, limits.buffer_bytes if _contents_of(it, 0) else None) for it in found.opened]
     is_hidden = any(type(it) is contextvars.ContextVar or (size and not _owns_contents(it)) for it, size in parts)
+    kinds = {type(it) for it in (value, *gc.get_referents(*found.opened))} - scopes.ATOMS
+    is_hidden |= any(map(_is_librarys_value, kinds))  # An outline knows those by their addresses.
     outline.draw(place, None if is_hidden or type(value) in scopes.ATOMS else parts)  # Nothing keeps a long string.
     return UNKNOWN if is_wary and (found.is_opaque or not found.is_all) else found.mark
 
@@ -126,8 +129,23 @@ def _is_tensor(kind: type) -> bool:
 
 
 def _mark_of(values: Iterable[Any]) -> int:
-    marks = tuple([it if type(it) in scopes.ATOMS else id(it) for it in values])
+    marks = tuple([it if type(it) in scopes.ATOMS else _identity_of(it) for it in values])
     return hash((marks, marks.count(-1)))  # Python hashes that as it does -2.
+
+
+def _identity_of(value: Any) -> Any:
+    """One that is never opened may have taken the address of the one that it has replaced."""
+    if _is_librarys_value(type(value)) and not isinstance(value, weakref.ref):
+        with contextlib.suppress(Exception):
+            return id(value), _mark_of(value) if isinstance(value, tuple) else hash(value)
+    return id(value)
+
+
+def _is_librarys_value(kind: Any) -> bool:
+    is_hashed_by_value = kind.__hash__ not in (None, object.__hash__) and kind not in _OPEN
+    return (
+        is_hashed_by_value and kind is not contextvars.ContextVar and not (origins.is_users(kind) or _is_tensor(kind))
+    )
 
 
 def _may_change(value: Any) -> bool:
@@ -138,8 +156,7 @@ def _may_change(value: Any) -> bool:
         return True
     if kind in scopes.ATOMS or scopes.is_code(value) or issubclass(kind, logging.Logger):
         return False
-    is_value = kind.__hash__ not in (None, object.__hash__) and not origins.is_users(kind) and not _is_tensor(kind)
-    return not is_value and origins.package_of(kind.__module__) not in _OF_THE_PROCESS
+    return not _is_librarys_value(kind) and origins.package_of(kind.__module__) not in _OF_THE_PROCESS
 
 
 def _open(value: Any, max_items: int) -> tuple[int, list[Any], int]:
