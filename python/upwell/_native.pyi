@@ -51,6 +51,9 @@ def make_private_folder(folder: str) -> None:
 def start_driver_gate() -> None:
     """From now on, what could show anything waits for the submissions of a driver that runs ahead."""
 
+def write_past_driver_gate(descriptor: int, bytes: bytes) -> bool:
+    """For what its node has sent. Returns False, and writes nothing, if there is no such gate."""
+
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 

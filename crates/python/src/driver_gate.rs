@@ -3,6 +3,10 @@
 //!
 //! It has interception with no recorder, since a driver is never replayed.
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::{FromRawFd, RawFd};
 use std::sync::{Arc, Mutex, Weak};
 
 use pyo3::{ffi, prelude::*};
@@ -18,6 +22,18 @@ pub fn start_driver_gate() {
     _ = upwell_interpose::prepare((ffi::Py_IsInitialized as *const ()).addr(), &[]);
     upwell_interpose::set_lead_gate(hold);
     upwell_interpose::start();
+}
+
+/// For what its node has sent, which shows nothing unsaved. Returns false, and writes nothing, if there is no gate.
+#[pyfunction]
+pub fn write_past_driver_gate(py: Python, descriptor: RawFd, bytes: &[u8]) -> io::Result<bool> {
+    let has_gate = SESSION.lock().unwrap().strong_count() > 0;
+    if has_gate {
+        // SAFETY: the file is never closed, and a number that is not open has the write fail.
+        let mut file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) });
+        py.detach(|| file.write_all(bytes))?;
+    }
+    Ok(has_gate)
 }
 
 pub fn guard(session: &Arc<Session>) {

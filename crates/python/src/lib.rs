@@ -71,6 +71,7 @@ mod _native {
         caller::Caller,
         capturer::{Capturer, Holdings},
         driver_gate::start_driver_gate,
+        driver_gate::write_past_driver_gate,
         frames::current_frames,
         gate::Gate,
         heap::find_objects,

@@ -14,6 +14,7 @@ from upwell._core import unread
 from upwell._core.switches import is_on
 from upwell._driver import ray_bars
 from upwell._driver.bars import Bars
+from upwell._native import write_past_driver_gate
 
 _WINDOW_S = 5.0
 _REPEATS_SHOWN = 5
@@ -98,5 +99,8 @@ def _write(stream: str, prefix: str, lines: list[str]) -> None:
     output = sys.stdout if stream == "stdout" else sys.stderr
     text, encoding = "".join(f"{prefix}{line}\n" for line in lines), getattr(output, "encoding", None) or "utf-8"
     with contextlib.suppress(AttributeError, OSError, ValueError):  # The script may have none, or have closed it.
-        output.write(text.encode(encoding, "backslashreplace").decode(encoding))
-        output.flush()
+        data, is_standard = text.encode(encoding, "backslashreplace"), output in (sys.__stdout__, sys.__stderr__)
+        # A warning may say why the gate is shut. The stream's buffer may have the script's own words, which must wait.
+        if not (is_standard and write_past_driver_gate(output.fileno(), data)):
+            output.write(data.decode(encoding))
+            output.flush()
