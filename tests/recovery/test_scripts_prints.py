@@ -33,7 +33,7 @@ def test_a_draw_that_a_script_has_printed_is_not_drawn_again(own_cluster, tmp_pa
     monkeypatch.setenv("UPWELL_SNAPSHOT_INTERVAL_S", str(interval_s))
     own_cluster.up(3, 1)
     (script := tmp_path / "script.py").write_text(SCRIPT)
-    shown, kills = collections.defaultdict(set), [6, 16, 26]
+    shown, kills = collections.defaultdict(set), [6, 14, 22, 30]
     command = own_cluster.command_line("submit", "--wait", script, start)
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
         for _, step, draw in (line.split() for line in follower.stdout if line.startswith("drew")):

@@ -304,6 +304,9 @@ pub enum Op {
     /// Answered by a [`Reply::Ready`], which is empty unless a submission with this digest is the next of its callee
     /// that a replay has to repeat.
     IsNextInHistory(Digest),
+    /// Native code of the step `within` has written to a stored value, and the worker is dying of that. The step fails
+    /// with no retry.
+    WroteToValue,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -497,6 +500,7 @@ impl Op {
             | Op::Inexact(_)
             | Op::Obstructed(_)
             | Op::StaleLook
+            | Op::WroteToValue
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }

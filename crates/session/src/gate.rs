@@ -55,6 +55,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Notify { .. } => Class::Print,
         Op::Begin
         | Op::Dying
+        | Op::WroteToValue
         | Op::Warn { .. }
         | Op::OutputSnapshot(_)
         | Op::Uncover

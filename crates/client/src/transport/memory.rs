@@ -128,6 +128,10 @@ impl Memory {
         self.alarm.ring_within(CHORE_DELAY);
     }
 
+    pub fn has_address(&self, address: usize) -> bool {
+        address.wrapping_sub(self.map.as_ptr().addr()) < self.map.len()
+    }
+
     pub fn core_map(&self) -> Option<&CoreMap> {
         CoreMap::of(&self.map)
     }

@@ -55,11 +55,11 @@ pub(super) fn listen(session: &Session) {
 
 /// The calling thread is about to end its process. It does nothing in a driver, or in a worker's child.
 pub fn say() {
-    speak(false);
+    speak(None);
 }
 
 /// Code that exits may be asking for a retry, and counting those in a file. No code asks for a fault.
-fn speak(is_fault: bool) {
+fn speak(fault: Option<&libc::siginfo_t>) {
     let Some((exchange, contexts)) = SPEAKER.get() else { return };
     let Some(mut state) = exchange.try_lock_for(LOCK_TIMEOUT).filter(|state| state.ending.is_none()) else { return };
     super::shutdown::look_at_children();
@@ -70,11 +70,16 @@ fn speak(is_fault: bool) {
         for begun in state.session.work().begun() {
             state.session.tell(Some(begun), Op::KeepInputs);
         }
-    } else if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
+    } else if fault.is_some() && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
         state.session.tell(step, Op::KeepInputs);
     }
     if let Some(when) = step.and_then(|step| state.session.inputs.changes_of(step)) {
         state.session.tell(step, Op::HasChanged(when));
+    }
+    // SAFETY: the details of such a fault have its address.
+    let address = fault.filter(|it| it.si_signo == libc::SIGSEGV && it.si_code > 0).map(|it| unsafe { it.si_addr() });
+    if address.zip(state.memory()).is_some_and(|(address, memory)| memory.has_address(address.addr())) {
+        state.session.tell(step, Op::WroteToValue);
     }
     state.session.tell(step, Op::Dying);
     // The socket may be full, and the calls that wait for it have returned.
@@ -97,7 +102,7 @@ extern "C" fn handle_fault(signal: libc::c_int, info: *mut libc::siginfo_t, _: *
         if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
             libc::signal(libc::SIGALRM, libc::SIG_DFL);
             libc::alarm(FAULT_TIMEOUT_S);
-            speak(true);
+            speak(Some(&*info));
             libc::alarm(0);
         }
         if let Some((actions, place)) = EARLIER_ACTIONS.get().zip(place) {

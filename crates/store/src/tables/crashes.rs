@@ -248,6 +248,11 @@ pub(super) fn note_change(work_item: &mut WorkItem, index: u64, has_marker: bool
     }
 }
 
+/// Its retries count anew from here.
+pub(super) fn note_progress(work_item: &mut WorkItem, index: u64) {
+    deaths_of(work_item, index).charged = 0;
+}
+
 /// The actor's worker is ended on purpose. That counts only against limits that were asked for.
 pub(super) fn kill(d: &mut Delivery, id: TaskId) {
     let work_item = d.tables.work_items.get_mut(&id).expect("the actor was just found");

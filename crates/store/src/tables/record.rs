@@ -287,6 +287,8 @@ pub enum Record {
     },
     /// Follows a [`Record::Savepoint`] that holds its actor's threads too.
     CutBackground(TaskId, Extent),
+    /// The step's worker has been killed, after an output snapshot beyond the one that it was restored from.
+    GotFurther(StepId),
 }
 
 /// Who asked, and so who holds what was made.

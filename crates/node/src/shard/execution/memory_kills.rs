@@ -120,6 +120,11 @@ impl MemoryKills {
         until
     }
 
+    /// It has got further.
+    pub fn forget(&mut self, id: TaskId) {
+        self.series.remove(&id);
+    }
+
     pub fn note_finish(&mut self, code: ObjectId) {
         let Some(limit) = self.limit.as_mut().filter(|limit| limit.hungry.contains(&code)) else { return };
         limit.finishes += 1;

@@ -89,9 +89,9 @@ impl Occasion {
 pub(crate) fn record(
     cx: &mut Context,
     shard_log: &mut ShardLog,
-    executor: &Executor,
+    executor: &mut Executor,
     worker: SessionId,
-    OutputSnapshot { state, is_base, holds, has_all_holds, begun, is_reserve, .. }: OutputSnapshot,
+    OutputSnapshot { state, is_base, holds, has_all_holds, begun: steps, is_reserve, .. }: OutputSnapshot,
     may_keep: bool,
     occasion: Occasion,
 ) {
@@ -100,7 +100,7 @@ pub(crate) fn record(
         .filter(|work_item| !work_item.is_dead());
     let Some(work_item) = work_item else { return cx.reply(worker, Reply::OutputSnapshot { is_kept: false }) };
     // One that has no attempt had failed before the process was restored.
-    let mut attempts = begun.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
+    let mut attempts = steps.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
     let place = |it: &Attempt| {
         work_item.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs() })
     };
@@ -125,6 +125,10 @@ pub(crate) fn record(
         }
         let link = Link { state, is_base, holds, has_all_holds, begun, is_reserve };
         shard_log.commit(cx, Record::OutputSnapshot { work_item: id, link: link.into() });
+        for step in steps {
+            let attempt = executor.attempt(worker, Some(step));
+            attempt.and_then(|it| it.has_extended_chain.as_mut()).into_iter().for_each(|it| *it = true);
+        }
     } else if is_broken {
         shard_log.commit(cx, Record::DropChain(id));
     }

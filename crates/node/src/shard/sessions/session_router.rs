@@ -203,6 +203,9 @@ impl SessionRouter<'_> {
                 // An output snapshot that has come in part counts for nothing, and nor do its requests.
                 let unserved = std::mem::take(&mut caller.backlog);
                 unserved.iter().flat_map(blobs_of).for_each(|blob| blob_replicator.let_go(shard_log, blob));
+                if has_crashed {
+                    executor.credit_progress(cx, shard_log, session);
+                }
                 if let Some(last) = caller.last_result.take() {
                     self.take_last_result(cx, session, *last);
                     continue;

@@ -53,6 +53,8 @@ pub(crate) struct Attempt {
     blob_owners: Set<ShardId>,
     /// If its process ends, that is not for anything in its input log.
     keeps_inputs: bool,
+    /// Set if it has gone on from an output snapshot, to whether another has been kept since.
+    pub has_extended_chain: Option<bool>,
     changes: Changes,
     last_appends: LastAppends,
 }
@@ -115,6 +117,7 @@ impl Attempt {
             private: Vec::new(),
             blob_owners: Set::default(),
             keeps_inputs: false,
+            has_extended_chain: None,
             changes: Changes::default(),
             last_appends: LastAppends::default(),
         }
@@ -139,6 +142,7 @@ impl Attempt {
     /// Its process has been restored in the middle of it, and has nothing to repeat.
     pub fn go_on_from_output_snapshot(&mut self, outputs: u64, items: u32) {
         (self.outputs, self.items, self.process, self.replay) = (outputs, items, Process::Resumed, None);
+        self.has_extended_chain = Some(false);
     }
 
     pub fn started_at(&self) -> Time {

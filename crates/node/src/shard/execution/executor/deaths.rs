@@ -1,5 +1,7 @@
 //! Has what a worker was running start again, once that has gone.
 
+use std::collections::BTreeSet;
+
 use upwell_protocol::{Duration, SessionId, TaskId, Time};
 use upwell_store::tables::{Crash, During, Record, WorkItem};
 
@@ -21,6 +23,23 @@ impl Executor {
     pub fn handle_end(&mut self, worker: SessionId) {
         self.worker_pool.withhold(worker);
         self.host_on(worker).into_iter().for_each(|instance| instance.has_ended = true);
+    }
+
+    /// For a worker that has died, ahead of any judgement of that. An output snapshot is progress only against a kill
+    /// from outside, since code that is bound to crash may take one each time.
+    pub fn credit_progress(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId) {
+        let is_for_memory = self.memory_kills.reports.get(&worker).is_some_and(|kill| kill.is_certain);
+        if is_for_memory || self.crash_evidence.is_dying(worker) {
+            return;
+        }
+        let on_worker = self.attempts.values_mut().filter(|attempt| attempt.session == worker);
+        let further = on_worker.filter_map(|it| it.has_extended_chain.take()?.then_some(it.step));
+        for step in further.collect::<BTreeSet<_>>() {
+            if shard_log.tables().work_item(step.work_item).is_some_and(|it| it.is_open(step.index)) {
+                self.memory_kills.forget(step.work_item);
+                shard_log.commit(cx, Record::GotFurther(step));
+            }
+        }
     }
 
     /// Has all that the worker was running start again. A crash counts against whatever may have caused it.

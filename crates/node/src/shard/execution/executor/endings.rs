@@ -117,6 +117,25 @@ impl Executor {
         self.fail_steps(cx, shard_log, worker, steps, |label| Failure::obstructed(label, reason))
     }
 
+    /// The same for the step whose native code has written to a stored value.
+    pub fn fail_for_write(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        worker: SessionId,
+        writer: Option<TaskId>,
+    ) -> bool {
+        let writer = self.attempt(worker, writer).map(|attempt| attempt.step);
+        let steps = self.steps_on(worker, |it| Some(it.step) == writer && self.may_be_running(shard_log, it));
+        self.fail_steps(cx, shard_log, worker, steps, |label| {
+            let function = format!("{label} (which wrote to a read-only argument or result of `get`: copy that first)");
+            match writer.is_some_and(|step| step.index > 0) {
+                true => Failure::CallCrashed { function, crashes: 1 },
+                false => Failure::WorkerCrashed { function, crashes: 1 },
+            }
+        })
+    }
+
     fn steps_on(&self, worker: SessionId, is_meant: impl Fn(&Attempt) -> bool) -> BTreeSet<StepId> {
         self.attempts.values().filter(|it| it.session == worker && is_meant(it)).map(|it| it.step).collect()
     }

@@ -192,6 +192,10 @@ impl RequestHandler<'_> {
                 output_snapshots::pass_inexact(cx, self.shard_log, self.executor, id.session, reason)
             }
             Op::Obstructed(reason) => self.fail_obstructed(cx, asker, reason),
+            Op::WroteToValue if self.executor.fail_for_write(cx, self.shard_log, id.session, reader.task) => {
+                self.end_process(asker)
+            }
+            Op::WroteToValue => {}
             Op::StaleLook => self.handle_stale_look(cx, asker),
             Op::Uncover => output_snapshots::uncover(cx, self.shard_log, self.executor, id.session),
 
