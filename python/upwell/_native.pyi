@@ -1434,8 +1434,17 @@ class Recorder:
         """The same, and returns what `append` would have for the last to this file."""
 
     @staticmethod
-    def note_synced(receipt: bytes) -> None:
-        """The file has been synced since that append, so the log need not keep it."""
+    def note_synced(receipt: bytes, closes: bool) -> None:
+        """The file has been synced since that append, so the log need not keep it. If the worker `closes` the file, so
+        does the node, ahead of its next answer."""
+
+    @staticmethod
+    def await_node() -> None:
+        """Until it has served all that the worker has sent, and that is saved. It needs no output snapshot."""
+
+    @staticmethod
+    def raise_sync_error(descriptor: int) -> None:
+        """If the engine has failed to sync the file, and the program has yet to be told."""
 
     @staticmethod
     def doubt_new_change() -> None:
@@ -1671,6 +1680,10 @@ class Capturer:
     @property
     def saves(self) -> bool:
         """Whether the cluster saves anything."""
+
+    @property
+    def dropped_bytes(self) -> int:
+        """Of all the large values that it has read or put, and has no refs to any more."""
 
     @property
     def made(self) -> int:
@@ -2077,6 +2090,9 @@ class Written:
     memory_bytes: int
     cpu_s: float
     """Of its writer."""
+
+def links_of(delta: Any) -> list[bytes] | None:
+    """The digest of the image or the delta that it follows, and its own."""
 
 def have_same_needs(one: bytes, other: bytes) -> bool:
     """Whether the same machines would do for both requirements."""

@@ -9,7 +9,7 @@ use crate::OVERDUE;
 
 const PROGRAM: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
-fn arrival(work_item: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
+fn arrival(work_item: TaskId, shape: Shape, depth: u32, takes: Duration) -> Arrival {
     let (function, run_time) = (Function::default(), takes.into());
     Arrival { work_item, program: PROGRAM, shape, function, depth, run_time, fetched_bytes: 0 }
 }
@@ -103,13 +103,17 @@ fn the_core_that_displaced_actors_leave_to_tasks_is_not_for_new_actors_unless_a_
     local.set_machine_missing(true);
     assert_eq!(local.load().vacant().cpu, UNIT);
     local.set_machine_missing(false);
+    local.set_staying(|_| true);
+    assert_eq!(local.load().vacant().cpu, UNIT);
+    local.set_staying(|_| false);
+    assert_eq!(local.load().vacant().cpu, 0);
     local.stop(work_item(0));
     assert_eq!((local.load().strain.owed_cpu, local.load().free.cpu), (0, UNIT));
     assert_eq!(local.start(Time(0)), Some(work_item(2)));
 }
 
 #[test]
-fn tasks_that_each_ask_for_another_amount_share_queues_and_have_at_least_that() {
+fn tasks_that_each_ask_for_another_amount_share_queues_and_take_just_that() {
     let memory = |amount| Resources { cpu: 0, other: [("memory".into(), amount)].into() };
     let (mut local, all) = (Local::new(memory(64 << 30)), 64 << 30);
     let asks = |position: u64| all - (position as i64) * 6_000_001;
@@ -121,12 +125,32 @@ fn tasks_that_each_ask_for_another_amount_share_queues_and_have_at_least_that() 
     for _ in 0..5_000 {
         let task = local.start(Time(0)).unwrap();
         let (asked, taken) = (asks(task.position), local.taken_by(task).unwrap().resources.other["memory"]);
-        assert!((asked..asked + asked / 16).contains(&taken), "{asked} {taken}");
+        assert_eq!(taken, asked);
         local.stop(task);
     }
-    assert_eq!(local.surrender_overstated(), []);
+    assert_eq!(local.surrender_overstated(Time(0)), []);
     local.load.shrink(&memory(1));
-    assert!(local.surrender_overstated().contains(&work_item(1)));
+    assert!(local.surrender_overstated(Time(0)).contains(&work_item(1)));
+}
+
+#[test]
+fn a_task_whose_own_amount_has_come_free_does_not_wait_for_its_rounded_one() {
+    let slots = |amount| Resources { cpu: 0, other: [("slots".into(), amount)].into() };
+    let mut local = Local::new(slots(1_000));
+    let push = |local: &mut Local, now, amount: i64| {
+        let shape = Shape { resources: slots(amount), ..one_cpu(Class::Task) };
+        local.push(now, arrival(work_item(amount as u64), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
+    };
+    for amount in [510, 100] {
+        push(&mut local, Time(0), amount);
+        local.start(Time(0)).unwrap();
+    }
+    (600..610).chain([490]).for_each(|amount| push(&mut local, Time(0), amount));
+    local.stop(work_item(100));
+    let later = Time(0) + Duration::from_secs(1);
+    assert_eq!((local.start(later), local.surrender_overstated(later)), (None, vec![work_item(490)]));
+    push(&mut local, later, 490);
+    assert_eq!(local.start(later), Some(work_item(490)));
 }
 
 #[test]
@@ -238,7 +262,7 @@ fn a_crowded_node_keeps_its_brief_tasks_and_runs_the_overdue_in_order() {
     let (mut local, now) = among_actors(0.5);
     for depth in 0..4 {
         let task = arrival(work_item(depth.into()), one_cpu(Class::Task), depth, BRIEF_TASK);
-        local.push(now + BRIEF_TASK * depth.into(), task, Mobility::Free);
+        local.push(now + BRIEF_TASK * depth, task, Mobility::Free);
     }
     assert_eq!(local.surplus_at(), Some(now + CROWDED_WAIT));
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| local.start(now + 2 * OVERDUE))), [0, 1, 2, 3].map(work_item));
@@ -375,7 +399,7 @@ fn a_nodes_own_brief_tasks_go_ahead_of_a_spill_batch() {
 }
 
 /// Starts all that can start, and has each block at once.
-fn start_and_block(local: &mut Local, now: Time, depth: u16) -> usize {
+fn start_and_block(local: &mut Local, now: Time, depth: u32) -> usize {
     std::iter::from_fn(|| local.start(now).map(|work_item| local.block(work_item, depth))).count()
 }
 

@@ -25,7 +25,7 @@ from os import open as open_for_real
 from typing import Any, NamedTuple
 
 from upwell._core import procfs
-from upwell._core.process import attached, process, thread
+from upwell._core.process import process, thread
 from upwell._core.recording import exempted, recall, record, site_of, unrecorded, with_exempted_methods
 from upwell._native import (
     CoveredChanges,
@@ -786,8 +786,9 @@ class Handle:
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
             self._unmark()
-            if self._receipt and self.sync() and Recorder.is_recording():
-                attached().session.flush()  # Until then the node has it open for writing, so it could not be run.
+            Recorder.raise_sync_error(self.descriptor)
+            if self._receipt:
+                self.sync()
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 self.sync()
