@@ -335,7 +335,12 @@ impl View {
     pub fn can_spare_copies_of(&self, node: NodeId) -> bool {
         let Some(leaver) = self.living(node) else { return false };
         let machines: Set<_> = self.successors_of(node).map(|info| &info.machine).collect();
-        machines.len() >= self.copies_to_save() && machines.iter().any(|machine| **machine != leaver.machine)
+        let steady: Set<_> = self.successors_of(node).filter(|it| !it.is_spot()).map(|it| &it.machine).collect();
+        // With fewer than two steady machines, most votes would go to spot ones.
+        let leaves_all_to_spot = !leaver.is_spot() && steady.len() < machines.len() && steady.len() < 2;
+        machines.len() >= self.copies_to_save()
+            && machines.iter().any(|machine| **machine != leaver.machine)
+            && !(leaves_all_to_spot && !steady.contains(&leaver.machine))
     }
 
     fn successors_of(&self, node: NodeId) -> impl Iterator<Item = &NodeInfo> {

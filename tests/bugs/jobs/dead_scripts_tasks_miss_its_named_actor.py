@@ -9,12 +9,13 @@ Cause: `store/tables/leases.rs`, `end`, gives up the driver's holds on its actor
 found by name, so it gets `ActorMessage::End` before the poll of `termination_check.rs` has said that the program is over.
 Fix: have the orphan set hold the named actors and groups that the lease held, until `Ruling::Close`.
 """
+
 import subprocess
 import sys
 
 from harness import CONTROL, get, ray, run, up
 
-SCRIPT = '''
+SCRIPT = """
 import sys, time
 import upwell as ray
 from upwell.util.placement_group import get_placement_group, placement_group
@@ -42,7 +43,7 @@ counter, group = Counter.options(name="counter").remote(), placement_group([{"CP
 assert ray.get(counter.add.remote()) == 1
 print(count.remote().hex(), bundles.remote().hex(), flush=True)
 time.sleep(int(sys.argv[2]))
-'''
+"""
 
 
 def outcome(text):
@@ -55,7 +56,9 @@ def outcome(text):
 def main():
     ray.init(address=(address := up()))
     exits = "--exit" in sys.argv and not CONTROL
-    script = subprocess.Popen([sys.executable, "-c", SCRIPT, address, "0" if exits else "600"], stdout=subprocess.PIPE, text=True)
+    script = subprocess.Popen(
+        [sys.executable, "-c", SCRIPT, address, "0" if exits else "600"], stdout=subprocess.PIPE, text=True
+    )
     ids = script.stdout.readline().split()
     if not CONTROL and not exits:
         script.kill()

@@ -12,13 +12,14 @@ Cause: `store/tables/orphan_sets.rs`, `note_making`. For a group it asks `is_det
 actor that has `lifetime="detached"` itself, and ignores `has_detached_maker`, which the branch for actors uses. So the group
 is sent to the driver by `Word::Keep`, and is ended when that driver's orphan set is closed.
 """
+
 import subprocess
 import sys
 import time
 
 from harness import CONTROL, get, ray, run, up
 
-SHARED = '''
+SHARED = """
 import sys, upwell as ray
 from upwell.util.placement_group import placement_group
 from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -54,7 +55,7 @@ class Service:
             except ray.exceptions.RayError as error:
                 return repr(error)
         return [one(counter) for _, counter in self.made]
-'''
+"""
 
 
 def main():

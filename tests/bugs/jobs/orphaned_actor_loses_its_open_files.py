@@ -11,6 +11,7 @@ loses its last handle, and the poll ends it with `ActorMessage::Orphan` (`orphan
 `actor_messages.rs` answers that by `bury`, which kills the worker, where `End` would `dismiss` it and run its hooks.
 `Expel` does the same to a job's actors, even to idle ones.
 """
+
 import gzip
 import subprocess
 import sys
@@ -19,7 +20,7 @@ from pathlib import Path
 
 from harness import CONTROL, cli, new_scratch, run, until, up
 
-SCRIPT = '''
+SCRIPT = """
 import gzip, sys
 import upwell as ray
 
@@ -59,7 +60,7 @@ if how == "cycle":
     ray.get([logger.keep.remote(other), other.keep.remote(logger)])
 for number in range(5):
     ray.get(by_global.remote(number) if how == "global" else by_argument.remote(number, logger))
-'''
+"""
 
 
 def main():
@@ -69,8 +70,12 @@ def main():
     if "--submit" in sys.argv:
         cli("submit", "--wait", script, folder, how)
     else:
-        subprocess.run([sys.executable, script, folder, how, "local" if "--private" in sys.argv else address], check=True)
-    assert until(lambda: not [row for row in cli("list", "actors").splitlines() if "Logger" in row and "dead" not in row], 60)
+        subprocess.run(
+            [sys.executable, script, folder, how, "local" if "--private" in sys.argv else address], check=True
+        )
+    assert until(
+        lambda: not [row for row in cli("list", "actors").splitlines() if "Logger" in row and "dead" not in row], 60
+    )
     time.sleep(5)
     read = lambda name: (folder / name).read_bytes() if (folder / name).exists() else None
     got = [read("log.txt"), gzip.decompress(read("log.gz")), read("log.hook")]

@@ -22,7 +22,13 @@ def main():
         sh(f"fallocate -l {free - int(os.environ.get('LEFT', 100)) * MB} {machine.disk}/data-set")
     for _ in range(4):
         time.sleep(5)
-        print("copies:", copies(address), "MB free:", [shutil.disk_usage(it.disk).free // MB for it in steady], [disk_mb(it) for it in steady])
+        print(
+            "copies:",
+            copies(address),
+            "MB free:",
+            [shutil.disk_usage(it.disk).free // MB for it in steady],
+            [disk_mb(it) for it in steady],
+        )
     print(upwell("status", "--address", address).stdout)
     power_off(*spot)
     for machine in [] if CONTROL else steady:
