@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{CallerId, GroupId, ShardId};
+use upwell_protocol::{CallerId, GroupId, Resources, ShardId};
 
 use super::delivery::Delivery;
 use super::record::ShardMessage;
@@ -52,11 +52,17 @@ impl Tables {
     /// idle or parked.
     pub fn may_suspend(&self, work_item: &WorkItem) -> bool {
         let is_restorable = || work_item.group().is_none() && !work_item.spec().keeps_no_history();
+        // Its threads may be at work between calls, and to stop them would free nothing.
+        let is_left_alone = || {
+            let holds_nothing =
+                work_item.demand().resources == Resources::default() && work_item.spec().group().is_none();
+            holds_nothing && (work_item.background().is_some() || work_item.has_chain())
+        };
+        let is_idle = || !work_item.indices().rev().any(|index| work_item.is_open(index)) && !is_left_alone();
         self.absences.0.contains_key(&work_item.spec().driver)
             && work_item.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
             && !work_item.is_detached
-            && (self.is_parked(work_item.spec().driver)
-                || !work_item.indices().rev().any(|index| work_item.is_open(index)))
+            && (self.is_parked(work_item.spec().driver) || is_idle())
     }
 }
 
