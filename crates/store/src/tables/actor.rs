@@ -121,6 +121,11 @@ impl Actor {
         self.fences.extract_if(.., is_passed).map(|fence| fence.call).collect()
     }
 
+    /// Whether each call of that shard's with an earlier turn has entered its log.
+    pub(super) fn has_all_before(&self, shard: ShardId, turn: Turn) -> bool {
+        self.due.get(&shard).is_some_and(|due| *due >= turn)
+    }
+
     /// The calls that are here and not in its log.
     pub(super) fn unlogged(&self) -> impl Iterator<Item = &Arc<Spec>> {
         self.early.values().map(|call| &call.spec)

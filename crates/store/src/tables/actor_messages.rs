@@ -72,11 +72,13 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
             work_item.accept(call, d.lsn);
             d.effects.push(Effect::Called(actor.task));
             answer_fences(d, actor, None);
+            cancel::retry_early(d, actor);
         }
         // A group's calls take no turns, and are answered at once.
         (ActorMessage::Fence(_), None) if work_item.group().is_some() => {}
         (ActorMessage::Fence(fence), None) => answer_fences(d, actor, Some(fence)),
         (ActorMessage::Cancel(it), None) => cancel::arrive(d, actor.task, it),
+        (ActorMessage::CancelBefore(it, turn), None) => cancel::await_call(d, actor, it, turn),
         (ActorMessage::Orphan, None) => {
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
@@ -145,6 +147,7 @@ fn turn_away(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage, deat
         // The actor has ended, and the shard message that freed its name may have been lost.
         ActorMessage::Probe { asker, .. } => d.send(asker, ShardMessage::ActorLost(actor)),
         ActorMessage::Cancel(_)
+        | ActorMessage::CancelBefore(..)
         | ActorMessage::Orphan
         | ActorMessage::Expel
         | ActorMessage::End
@@ -159,6 +162,7 @@ pub(super) fn bury(d: &mut Delivery, id: TaskId, death: Failure, killer: Option<
     let key = work_item.actor.as_ref().and_then(|actor| actor.options().name.as_ref()).map(|name| name.key.clone());
     work_item.bury(death.clone()).iter().for_each(|call| d.fail(call, &death));
     d.tables.lacking.remove(&id);
+    d.tables.early_cancels.remove(&id.actor());
     d.tables.objects.release_gradually(holds, d.tables.release_ration());
     d.effects.push(Effect::Stopped(id));
     groups::disband(d, id.group());

@@ -5,13 +5,16 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{Cancel, ExtraOptions, Failure, Kind, Spec, TaskId};
+use upwell_protocol::{ActorId, Cancel, ExtraOptions, Failure, Kind, Spec, TaskId};
 
+use super::actor::Turn;
 use super::delivery::Delivery;
 use super::objects::{Marks, Waiter};
 use super::record::{ActorMessage, ShardMessage};
 use super::work_item::{Answer, Progress, Step, StepId, WorkItem};
 use super::{Effect, Tables, actor_messages, chains, progress, streams, unwinding};
+
+const TAKES_TURNS_SINCE: u32 = 39;
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -19,7 +22,9 @@ pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
     streams::consume(d, task, u32::MAX);
     if let Some((_, actor)) = d.tables.call_queues.find(task) {
         if !void(d, task) {
-            actor_messages::send(d, actor, ActorMessage::Cancel(cancel));
+            let turn = d.tables.objects.next_turn(actor).filter(|_| d.tables.format >= TAKES_TURNS_SINCE);
+            let message = turn.map_or(ActorMessage::Cancel(cancel), |turn| ActorMessage::CancelBefore(cancel, turn));
+            actor_messages::send(d, actor, message);
         }
     } else if d
         .tables
@@ -48,6 +53,22 @@ pub(super) fn chase(d: &mut Delivery, task: TaskId) {
 pub(super) fn arrive(d: &mut Delivery, work_item: TaskId, cancel: Cancel) {
     if let Some(step) = find(d, work_item, cancel) {
         mark(d, step, cancel);
+    }
+}
+
+/// At the actor. The call may be on an older route, and then the cancellation is kept until it has come.
+pub(super) fn await_call(d: &mut Delivery, actor: ActorId, cancel: Cancel, turn: Turn) {
+    if let Some(step) = find(d, actor.task, cancel) {
+        mark(d, step, cancel);
+    } else if d.tables.work_items.actor(actor).is_some_and(|it| !it.has_all_before(cancel.task.owner(), turn)) {
+        d.tables.early_cancels.entry(actor).or_default().push((cancel, turn));
+    }
+}
+
+/// The actor has taken a call, or has moved.
+pub(super) fn retry_early(d: &mut Delivery, actor: ActorId) {
+    for (cancel, turn) in d.tables.early_cancels.remove(&actor).unwrap_or_default() {
+        actor_messages::run(d, actor, ActorMessage::CancelBefore(cancel, turn));
     }
 }
 

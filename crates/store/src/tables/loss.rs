@@ -153,6 +153,7 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
                 | ActorMessage::Orphan
                 | ActorMessage::Expel
                 | ActorMessage::Cancel(_)
+                | ActorMessage::CancelBefore(..)
                 | ActorMessage::Fence(_),
             ..
         }

@@ -133,6 +133,9 @@ pub struct Tables {
     /// Those that may still have actors.
     #[serde(with = "upwell_protocol::codec::appended")]
     deleted_jobs: BTreeSet<CallerId>,
+    /// The cancellations that have overtaken their calls.
+    #[serde(with = "upwell_protocol::codec::appended")]
+    early_cancels: BTreeMap<ActorId, Vec<(Cancel, actor::Turn)>>,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -224,6 +227,7 @@ impl Tables {
             jobs: jobs::Jobs::default(),
             metrics: metrics::Metrics::default(),
             deleted_jobs: BTreeSet::new(),
+            early_cancels: BTreeMap::new(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }

@@ -168,5 +168,6 @@ pub(super) fn move_work_item(d: &mut Delivery, id: TaskId, to: ShardId, reason: 
     d.send(to, ShardMessage::WorkItem(Box::new(work_item)));
     // Only now, since an actor may have called itself, and that fence must follow it.
     sent.into_iter().for_each(|(actor, call)| actor_messages::send_fence(d, actor, call));
+    super::cancel::retry_early(d, id.actor());
     d.tables.objects.release_all(holds);
 }

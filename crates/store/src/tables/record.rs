@@ -15,7 +15,7 @@ use upwell_protocol::{
 };
 
 use super::absences::Absence;
-use super::actor::{Call, Fence};
+use super::actor::{Call, Fence, Turn};
 use super::appends::AppendRecord;
 use super::background::Extent;
 use super::crashes::Crash;
@@ -476,6 +476,8 @@ pub(super) enum ActorMessage {
     Fence(Fence),
     /// Its job's script has ended, and its time is up.
     Expel,
+    /// As `Cancel`, for a call that has a turn before this one. It may overtake that call, and then waits for it.
+    CancelBefore(Cancel, Turn),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
