@@ -147,6 +147,48 @@ def test_children_are_cancelled_only_if_asked(tmp_path, recursive):
     assert recursive or get(child) == "done"
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_cancellation_reaches_all_that_came_before_the_interruption_and_nothing_after(tmp_path, is_async):
+    children = []
+
+    def submit():
+        children.append(once_exists.options(num_cpus=0).remote(tmp_path / "go", "done"))
+        if len(children) == 2:
+            (tmp_path / "begun").touch()
+
+    def clean_up():
+        submit()
+        (tmp_path / "children").write_text(" ".join(child.hex() for child in children))
+
+    @remote
+    def task():
+        try:
+            while True:
+                submit()
+                time.sleep(0.2)
+        finally:
+            clean_up()
+
+    @remote
+    class Actor:
+        async def call(self):
+            try:
+                while True:
+                    submit()
+                    await asyncio.sleep(0.2)
+            finally:
+                clean_up()
+
+    ref = Actor.remote().call.remote() if is_async else task.remote()
+    until((tmp_path / "begun").exists)
+    cancel(ref)
+    assert_cancelled(ref)
+    *earlier, last = map(upwell.ObjectRef.from_hex, (tmp_path / "children").read_text().split())
+    assert_cancelled(*earlier)
+    (tmp_path / "go").touch()
+    assert get(last) == "done"
+
+
 def test_what_has_finished_is_left_alone():
     done, stored = echo.remote(1), upwell.put(2)
     get(done)

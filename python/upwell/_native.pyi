@@ -1765,6 +1765,8 @@ class TaskContext:
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
     def note_cancelled(self, step: bytes) -> None:
         """It counts as that from now on, though the node has not said so."""
+    def report_interruption(self, step: bytes) -> None:
+        """It is about to get its exception, and its cancellation is not to reach what it submits after that."""
     def is_to_unwind(self, step: bytes) -> bool:
         """See `protocol::session::Unwind`, for this and the next three."""
     def may_undo(self, step: bytes) -> bool: ...

@@ -310,6 +310,8 @@ pub enum Op {
     /// Native code of the step `within` has written to a stored value, and the worker is dying of that. The step fails
     /// with no retry.
     WroteToValue,
+    /// The step is about to get the exception of its cancellation. What it submits from here on is its cleaning up.
+    Interrupted,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -505,6 +507,7 @@ impl Op {
             | Op::Obstructed(_)
             | Op::StaleLook
             | Op::WroteToValue
+            | Op::Interrupted
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }

@@ -63,6 +63,10 @@ impl TaskContext {
         self.client().note_cancelled(task_of(step)).or_raise()
     }
 
+    fn report_interruption(&self, step: StepId) -> PyResult<()> {
+        self.client().report_interruption(task_of(step)).or_raise()
+    }
+
     fn is_to_unwind(&self, step: StepId) -> PyResult<bool> {
         Ok(self.client().unwinding(task_of(step)).or_raise()?.is_some())
     }

@@ -16,8 +16,8 @@ def cancel(
 
     A running task gets a `KeyboardInterrupt`, or with `force` has its process killed. A running `async def` method is
     cancelled as asyncio does it. Any other running method goes on to its end, and can ask the runtime context whether
-    it `is_canceled()`. With `recursive`, all that it has submitted is cancelled too. What has finished is left alone,
-    and what is cancelled is never retried.
+    it `is_canceled()`. With `recursive`, all that it has submitted by then is cancelled too. What has finished is left
+    alone, and what is cancelled is never retried.
     """
     ref = ray_waitable.completed() if isinstance(ray_waitable, ObjectRefGenerator) else ray_waitable
     if not isinstance(ref, ObjectRef):

@@ -34,6 +34,11 @@ impl TaskContext<'_> {
         Ok(())
     }
 
+    pub fn report_interruption(self, step: TaskId) -> Result<(), Error> {
+        self.0.submitter.exchange.open()?.speak().tell(Some(step), Op::Interrupted);
+        Ok(())
+    }
+
     pub fn unwinding(self, step: TaskId) -> Result<Option<Unwind>, Error> {
         Ok(self.0.submitter.exchange.open()?.session.work().unwinding(step).cloned())
     }

@@ -15,6 +15,8 @@ use super::work_item::{Answer, Progress, Step, StepId, WorkItem};
 use super::{Effect, Tables, actor_messages, chains, progress, streams, unwinding};
 
 const TAKES_TURNS_SINCE: u32 = 39;
+/// Until then a cancellation also reached what its step had submitted as it cleaned up.
+pub(super) const SPARES_CLEAN_UP_SINCE: u32 = 39;
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -99,7 +101,7 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
     }
 }
 
-/// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it ends.
+/// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it is interrupted.
 pub(super) fn spread(d: &mut Delivery, id: StepId) {
     let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
     let Some(step) = d.tables.step(id) else { return };

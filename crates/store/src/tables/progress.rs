@@ -93,7 +93,9 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     if work_item.unwinding(id.index).is_none() {
         streams::finish(d, id);
     }
-    cancel::spread(d, id);
+    if d.tables.format < cancel::SPARES_CLEAN_UP_SINCE {
+        cancel::spread(d, id);
+    }
     let is_cancelled = d.tables.cancellation(id).is_some();
     let work_item = d.tables.work_items.named(id.work_item);
     if let Some(extension) = &mut work_item.extension {

@@ -289,6 +289,8 @@ pub enum Record {
     CutBackground(TaskId, Extent),
     /// The step's worker has been killed, after an output snapshot beyond the one that it was restored from.
     GotFurther(StepId),
+    /// The cancelled step has been interrupted. A recursive cancellation reaches all that it has submitted until now.
+    Interrupted(StepId),
 }
 
 /// Who asked, and so who holds what was made.

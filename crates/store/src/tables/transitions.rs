@@ -112,6 +112,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Crash { work_item, crash } => crashes::crash(d, work_item, crash),
         Record::GotFurther(step) => crashes::note_progress(tables.work_items.named(step.work_item), step.index),
+        Record::Interrupted(step) => cancel::spread(d, step),
         Record::Suspect(work_item) => tables.work_items.named(work_item).is_suspect = true,
         Record::Fail { work_item, failure } => {
             d.effects.extend(tables.work_items.named(work_item).actor.is_none().then_some(Effect::Stopped(work_item)));

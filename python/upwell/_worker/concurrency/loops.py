@@ -88,6 +88,7 @@ class Loops(Overlap):
         def interrupt() -> None:
             if step in self._tasks:
                 self._open[step].is_cancelled = True
+                self._task_context.report_interruption(step)
                 self._tasks[step].cancel()
 
         loop.post_call(step + CANCELLATION, interrupt)

@@ -119,6 +119,7 @@ class Halt:
         self.fix_place(frame)
         self.has_raised = True
         self._task_context.note_cancelled(self._step)
+        self._task_context.report_interruption(self._step)
         return (
             sys.modules["asyncio"].CancelledError() if logical_thread and logical_thread.loop else KeyboardInterrupt()
         )

@@ -51,6 +51,8 @@ def listen(task_context: TaskContext) -> None:
                 raise halt.error(frame)
             halt.trace(frame)
         elif not run or not moments.steps_own_frames(frame):
+            if run:
+                task_context.report_interruption(run.id)
             raise KeyboardInterrupt
         else:
             halt = unwinding.halt_of(task_context, run.id)

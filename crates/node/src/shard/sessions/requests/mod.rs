@@ -225,6 +225,7 @@ impl RequestHandler<'_> {
             Op::Turns(piece) => self.add_turns(cx, asker, piece),
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
             Op::ReadCancellation => self.note_cancellation_read(cx, asker),
+            Op::Interrupted => self.note_interruption(cx, asker),
             Op::KeepInputs => self.keep_inputs(asker),
             Op::HasChanged(when) => self.note_change(asker, when),
             Op::Dying => self.executor.crash_evidence.handle_dying(id.session, reader.task),

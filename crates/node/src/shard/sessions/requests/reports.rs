@@ -105,6 +105,16 @@ impl RequestHandler<'_> {
         }
     }
 
+    /// A replay that is behind its history has been here before, and the rest of that is its cleaning up.
+    pub(super) fn note_interruption(&mut self, cx: &mut Context, Asker { id, reader, .. }: Asker) {
+        let Some(attempt) = self.executor.attempt(id.session, reader.task) else { return };
+        let (step, tables) = (attempt.step, self.shard_log.tables());
+        let is_new = tables.work_item(step.work_item).is_some_and(|it| !attempt.is_behind_history(it));
+        if is_new && tables.cancellation(step).is_some_and(|cancel| cancel.recursive) {
+            self.shard_log.commit(cx, Record::Interrupted(step));
+        }
+    }
+
     pub(super) fn expect_actors_shutdown_hook(&mut self, cx: &mut Context, Asker { id, .. }: Asker) {
         let actor = self.executor.actor_on(id.session);
         let state = actor.and_then(|actor| self.shard_log.tables().work_item(actor)?.actor.as_ref());
