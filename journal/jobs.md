@@ -35,7 +35,8 @@ Ray's own libraries time most of their calls, and those metrics are still droppe
 ## Actors after the script
 
 They used to end [once no work was left](ending-a-drivers-actors.md), which a simulator that loops never allows. Sparing them while the job still has tasks was considered, for a script that starts a run and leaves. But a simulator may loop over tasks too, and a submitted script has no reason to leave.
-So they get ten seconds, which a last call that nobody waits for usually needs, and `--linger-s inf` gives the old rule. Tasks are left alone, since P1 promises their results.
+0.3.0 gave them ten seconds, which [dropped saved calls](bugs/S7001-ended-script-drops-its-saved-calls.md). No limit can be right, since a minute of queued writes looks just like an endless loop.
+So they go on until the retention period is over, and what a loop costs is taken away instead: the job is parked whenever other work wants its room, and goes on when none does. Time spent parked does not count. Tasks are left alone, since P1 promises their results.
 
 ## What it costs
 

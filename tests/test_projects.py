@@ -190,7 +190,7 @@ BUSY = """
 def test_a_job_that_ends_gives_its_cores_back_however_busy_its_actors_are(own_cluster, tmp_path, fault):
     own_cluster.up(3, 1)
     script = write_files(tmp_path, {"job.py": BUSY}) / "job.py"
-    job = own_cluster.run("submit", "--wait", script, tmp_path / "gate").stderr.split()[0]
+    job = own_cluster.run("submit", "--wait", "--linger-s", 10, script, tmp_path / "gate").stderr.split()[0]
     if fault != "none":
         own_cluster.down() if fault == "restart" else own_cluster.kill(job[:8])
         own_cluster.command("up")
@@ -199,6 +199,21 @@ def test_a_job_that_ends_gives_its_cores_back_however_busy_its_actors_are(own_cl
         until(lambda: [row["label"] for row in own_cluster.listed("actors")] == ["Service"])
         upwell.get(upwell.get_actor("service").__ray_ready__.remote())
     until(lambda: "The actor Simulator was still busy" in own_cluster.command("logs", job))
+
+
+@pytest.mark.parametrize("fault", ["none", "the job's node dies", "restart"])
+def test_an_ended_jobs_busy_actors_give_way_to_other_work_and_then_finish(own_cluster, tmp_path, fault):
+    own_cluster.up(3, 1)
+    script, gate = write_files(tmp_path, {"job.py": BUSY}) / "job.py", tmp_path / "gate"
+    job = own_cluster.run("submit", "--wait", script, gate).stderr.split()[0]
+    if fault != "none":
+        own_cluster.down() if fault == "restart" else own_cluster.kill(job[:8])
+        own_cluster.command("up")
+    with upwell.init(own_cluster.address):
+        assert upwell.get(echo.remote(1), timeout=60) == 1
+    gate.touch()
+    until(lambda: own_cluster.command("logs", job).count("finished") == 3)
+    until(lambda: [row["label"] for row in own_cluster.listed("actors")] == ["Service"])
 
 
 def test_a_job_may_let_its_actors_linger(own_cluster, tmp_path):

@@ -1,4 +1,4 @@
-# Bug S7016: open.
+# Bug S7016: fixed.
 """A broken PROMISE: a silent wait. It takes two of three nodes down, and a script under `upwell run --run-ahead`.
 Seen: the script submits a task and waits for it, and nothing is printed for 40 s. Right: the warning that names the
 nodes, as without `--run-ahead` (the control).

@@ -1,4 +1,4 @@
-# Bug O7057: open.
+# Bug O7057: fixed.
 """LOST state. One ordinary fault: the end of an allocation, under a real Slurm. A job under `upwell slurm --resume`
 has actors with `max_restarts=0` (Ray's default, spelt out), each with a child process, as a vector environment has.
 The allocation is cancelled. In the next one the actors are dead ("the worker running step died 1 time(s)"), the job

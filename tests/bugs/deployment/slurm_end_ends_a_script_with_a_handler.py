@@ -1,4 +1,4 @@
-# Bug O7056: open.
+# Bug O7056: fixed.
 """LOST run, and a WRONG status. One ordinary fault: the end of an allocation, under a real Slurm. A script has the
 usual handler for preemption, which slurm.md asks for: at SIGTERM it exits. It runs under `upwell slurm --resume`,
 and the allocation is cancelled. The command says "the job is parked. The same command goes on with it", and exits

@@ -1,4 +1,4 @@
-# Bug O7055: open.
+# Bug O7055: fixed.
 """LOST run. One ordinary fault: the end of an allocation, under a real Slurm. A job under `upwell slurm --resume`
 has tasks that each run a command with `check=True`. The allocation is cancelled, so Slurm sends SIGTERM to every
 process. The command prints "the job is parked". But a task has by then saved "died with SIGTERM" as its result. In

@@ -1,4 +1,4 @@
-# Bug S7015: open.
+# Bug S7015: fixed.
 """ERROR, with one ordinary fault: a recovered actor cannot read the `/proc/loadavg` that it keeps open. A monitor
 with `checkpoint="every_call"` opens that file once, and reads it again in each call. After its node dies, its calls
 raise `OSError`. Right: it goes on, as it does with `/proc/meminfo` (the control). With default options it went on,

@@ -1,15 +1,13 @@
-"""HANG and ERROR (D6, B2, B3, B9), with one death: actors that work between calls are suspended under their program's saved tasks.
+# Bug S7203: fixed.
+"""HANG and ERROR, with one death: actors that work between calls are suspended under their program's saved tasks.
 
-A script starts an async producer, whose own task puts an item in a queue every 5 s, and a task that reads eight items. Another
-actor serves a socket from a thread, and a second task connects to that after 30 s. The script's machine then dies, and none of
-that work was on it. Both actors are suspended about 13 s later. The first task then waits for an item that never comes, with no
-warning, and the second raises `ConnectionRefusedError`. In the control nothing dies, and both have their results.
-
-Cause: `placement/suspension.rs`, `look_at_actors`, takes an actor for idle after 3 s with no call and no submission, and
-`absences.rs`, `may_suspend`, does not ask whether it has threads, coroutines or a listening socket. Only a call wakes it.
-D37 says that such actors "come back when needed".
-Fix: suspend no actor that has a background, or only once its program has no other work, or when its room is wanted.
+A script starts an async producer, whose own task puts an item in a queue every 5 s, and a task that reads eight
+items. Another actor serves a socket from a thread, and a second task connects to that after 30 s. The script's
+machine then dies, and none of that work was on it. Both actors are suspended about 13 s later. The first task then
+waits for an item that never comes, with no warning, and the second raises `ConnectionRefusedError`. In the control
+nothing dies, and both have their results.
 """
+
 import signal
 import subprocess
 import sys
@@ -17,7 +15,7 @@ import time
 
 from harness import CONTROL, get, kill, ray, run, up
 
-SCRIPT = '''
+SCRIPT = """
 import asyncio, socket, sys, threading, time
 import upwell as ray
 from upwell.util.queue import Queue
@@ -61,7 +59,7 @@ ray.get(producer.start.remote(queue))
 tasks = consume.remote(queue, producer), ask.remote(ray.get(server.start.remote()), server)
 print(ray.get_runtime_context().get_node_id(), *(task.hex() for task in tasks), flush=True)
 time.sleep(600)
-'''
+"""
 
 
 def outcome(text):

@@ -1,13 +1,10 @@
-"""ERROR, with the actor's state LOST (D6, D49, B3, D14): a script's named actor ends with the script, ahead of its saved tasks.
+# Bug S7202: fixed.
+"""ERROR, with the actor's state LOST: a script's named actor ends with the script, ahead of its saved tasks.
 
 A script makes a named counter and a named placement group, keeps both handles, and submits tasks that find them by
-`get_actor` and `get_placement_group`. It is then killed (or ends: `--exit`). The tasks are saved, and run, but each raises
-`ValueError: Failed to look up`. guarantees.md: "Your script dies: its submitted work continues... Its actors end once that
-work is done". In the control the script lives on, and each task has its result.
-
-Cause: `store/tables/leases.rs`, `end`, gives up the driver's holds on its actors at once. Nothing else holds one that is
-found by name, so it gets `ActorMessage::End` before the poll of `termination_check.rs` has said that the program is over.
-Fix: have the orphan set hold the named actors and groups that the lease held, until `Ruling::Close`.
+`get_actor` and `get_placement_group`. It is then killed (or ends: `--exit`). The tasks are saved, and run, but each
+raises `ValueError: Failed to look up`. guarantees.md: "Your script dies: its submitted work continues... Its actors
+end once that work is done". In the control the script lives on, and each task has its result.
 """
 
 import subprocess

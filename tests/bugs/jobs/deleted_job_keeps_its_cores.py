@@ -1,5 +1,5 @@
-# Bug O7092: open.
-"""A broken A broken promise, which leaves cores taken for good. One ordinary fault. A job with `--linger-s 30` ends,
+# Bug O7092: fixed.
+"""A broken promise, which leaves cores taken for good. One ordinary fault. A job with `--linger-s 30` ends,
 and leaves a busy actor. It is deleted, so that its name can be used again, and the node that had listed it dies
 before the 30 s are over. The actor is never ended. It should be, 30 s after the script. With `--control` the job is
 not deleted, the same node dies, and the actor is ended.

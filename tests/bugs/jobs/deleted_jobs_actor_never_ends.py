@@ -1,4 +1,4 @@
-# Bug O7093: open.
+# Bug O7093: fixed.
 """A job ends with a busy actor, and is deleted at once. The node that listed it dies within `--linger-s`. The actor
 runs for good. Takes: one ordinary fault, or a restart of the cluster. Seen: `upwell wait train && upwell delete
 train`, and a death. 45 s later the simulator still loops and holds its CPUs. Right: it is ended after 10 s, as with

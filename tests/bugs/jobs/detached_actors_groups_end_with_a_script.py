@@ -1,16 +1,14 @@
-"""LOST (D49, B7, B3), with no fault: a detached actor's descendants lose their placement groups, and the actors in them.
+# Bug S7201: fixed.
+"""LOST, with no fault: a detached actor's descendants lose their placement groups, and the actors in them.
 
-A detached service has a child actor, which makes a placement group and a counter in it. A task of the service makes another.
-A few seconds after the script that made the service has ended, both groups are removed, and both counters die with their
-state: "its placement group was removed". from-ray.md: "Descendants of a detached actor end with their last handle, not with
-the job". A group that the service makes itself survives, and so does a counter in no group. In the control it makes them all itself.
+A detached service has a child actor, which makes a placement group and a counter in it. A task of the service makes
+another. A few seconds after the script that made the service has ended, both groups are removed, and both counters
+die with their state: "its placement group was removed". from-ray.md: "Descendants of a detached actor end with their
+last handle, not with the job". A group that the service makes itself survives, and so does a counter in no group. In
+the control it makes them all itself.
 
-With `--caller`, the service is not detached, and its own script lives on. It makes the group itself, during a call from a
-second script. When that second script ends, the group and its counter die.
-
-Cause: `store/tables/orphan_sets.rs`, `note_making`. For a group it asks `is_detached(tables, by)`, which is true only of an
-actor that has `lifetime="detached"` itself, and ignores `has_detached_maker`, which the branch for actors uses. So the group
-is sent to the driver by `Word::Keep`, and is ended when that driver's orphan set is closed.
+With `--caller`, the service is not detached, and its own script lives on. It makes the group itself, during a call
+from a second script. When that second script ends, the group and its counter die.
 """
 
 import subprocess

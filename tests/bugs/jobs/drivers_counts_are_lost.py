@@ -1,4 +1,4 @@
-# Bug O7066: open.
+# Bug O7066: fixed.
 """A driver raises a counter while its node's machine dies. The driver goes on, but the counts of those seconds are
 gone. Takes: one ordinary fault. Seen: 600 calls of `inc()` in 6 s. The node falls silent half way, as a dead machine
 does. The total is about 300. No warning is of that. Right: 600, as for a task or an actor.

@@ -1,4 +1,4 @@
-# Bug S7001: open.
+# Bug S7001: fixed.
 """LOST. It takes no fault, and default settings. The documents were changed to allow this. Seen: a submitted script
 hands thirty shards to a writer, asks a learner for one slow checkpoint, and ends with status 0. Ten seconds later
 both actors are ended. Two thirds of the shards, and the checkpoint, are never written. Right: all are, as with

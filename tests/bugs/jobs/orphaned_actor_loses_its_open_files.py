@@ -1,15 +1,11 @@
-"""LOST (E97, D31), with no fault, and silent: an actor whose handle a task's function uses is ended as by `kill`.
+# Bug S7200: fixed.
+"""LOST, with no fault, and silent: an actor whose handle a task's function uses is ended as by `kill`.
 
-A script has a logger actor with a text file and a gzip file open, and a `__ray_shutdown__` hook. Its tasks call the logger
-through a global variable. Every call is acknowledged, and the script ends with status 0. Both files stay empty for good, and the
-hook never runs. In the control the tasks get the handle as an argument, and all three files are whole.
-`--put` has the handle in a value from `put`, and `--cycle` has two actors hold each other. `--private` has no cluster. As a job
-(`--submit`) only the cycle shows it.
-
-Cause: a departed driver's values are retained (`leases.rs`, `end`), and the function's code is such a value. So the actor never
-loses its last handle, and the poll ends it with `ActorMessage::Orphan` (`orphan_sets.rs`, `Ruling::Close` and `Word::Over`).
-`actor_messages.rs` answers that by `bury`, which kills the worker, where `End` would `dismiss` it and run its hooks.
-`Expel` does the same to a job's actors, even to idle ones.
+A script has a logger actor with a text file and a gzip file open, and a `__ray_shutdown__` hook. Its tasks call the
+logger through a global variable. Every call is acknowledged, and the script ends with status 0. Both files stay
+empty for good, and the hook never runs. In the control the tasks get the handle as an argument, and all three files
+are whole. `--put` has the handle in a value from `put`, and `--cycle` has two actors hold each other. `--private`
+has no cluster. As a job (`--submit`) only the cycle shows it.
 """
 
 import gzip

@@ -1,4 +1,4 @@
-# Bug S7008: open.
+# Bug S7008: fixed.
 """WRONG answer in silence, or an ERROR. One ordinary fault: a submitted script's worker is killed as it ends. It has
 the signs of the promise check's untraced failure (seed 9301, listed under B6704). A script prints six keys that it
 has drawn natively, and then a long report. It is killed while its result is being stored, and runs again from its

@@ -1,4 +1,4 @@
-# Bug S7002: open.
+# Bug S7002: fixed.
 """`upwell submit` prints an ID and exits with 0, while its node dies. The job is never listed, and one with a claim
 never runs. Takes: one ordinary fault (any change of the shard's primary), in a window of milliseconds. Seen: eight
 lanes submit jobs with `--cpus` while their node dies again and again. A job that was given an ID is not listed, and

@@ -1,4 +1,4 @@
-# Bug S7011: open.
+# Bug S7011: fixed.
 """A learner wraps the batch that it is given by `torch.from_numpy`, and scales it in place.
 `ray.util.collective.allreduce(batch)` does the like. No fault. Seen: SIGSEGV four times, then `CallCrashedError`,
 once the array has over 32 kB. The control's is smaller, and passes. In a collective both members crash, and the call

@@ -1,8 +1,10 @@
-"""D24, B2, D33. No fault and no outside event. Three steady machines' disks have 600 MB, of which 340 hold the system
-from the start. Three spot machines have plenty. The program's own results and checkpoints fill the steady disks. One
-steady node restarts itself, and a spot machine's shard is left with one copy, on that spot machine, and saves nothing.
-Even small calls there get no answer and no error. Right: large values are refused and small calls succeed.
-The control's disks have 260 MB and nothing else on them, so they fill as soon."""
+# Bug S7208: fixed.
+"""No fault and no outside event. Three steady machines' disks have 600 MB, of which 340 hold the system from the
+start. Three spot machines have plenty. The program's own results and checkpoints fill the steady disks. One steady
+node restarts itself, and a spot machine's shard is left with one copy, on that spot machine, and saves nothing. Even
+small calls there get no answer and no error. Right: large values are refused and small calls succeed. The control's
+disks have 260 MB and nothing else on them, so they fill as soon.
+"""
 
 from tools.spot_machines import *
 

@@ -1,7 +1,9 @@
-"""D27, D24, D15. Three steady machines and three spot machines. Something else (a data set, logs) leaves the steady
-disks nearly full, with 100 MB of 400 free on each. Their copies, which are whole and in sync, are moved to the spot machines and deleted. Then
-the spot machines are reclaimed, and values and an actor that were saved long before are lost. Right: the steady
-copies stay, and new values are refused. The control does not fill the disks."""
+# Bug S7206: fixed.
+"""Three steady machines and three spot machines. Something else (a data set, logs) leaves the steady disks nearly
+full, with 100 MB of 400 free on each. Their copies, which are whole and in sync, are moved to the spot machines and
+deleted. Then the spot machines are reclaimed, and values and an actor that were saved long before are lost. Right:
+the steady copies stay, and new values are refused. The control does not fill the disks.
+"""
 
 from tools.spot_machines import *
 

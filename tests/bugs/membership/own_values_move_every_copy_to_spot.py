@@ -1,7 +1,9 @@
-"""D27, D15. No outside event but the reclaim. The steady machines' disks have 600 MB, of which 340 hold the system
-from the start. A program's own results and checkpoints fill them a few times, and are dropped each time. One steady
-node after another becomes "disk full" for good, until every copy is on a spot machine. The disks are as free as at
-first when the spot machines are reclaimed, and all is lost. The control's disks have 260 MB and nothing else."""
+# Bug S7207: fixed.
+"""No outside event but the reclaim. The steady machines' disks have 600 MB, of which 340 hold the system from the
+start. A program's own results and checkpoints fill them a few times, and are dropped each time. One steady node
+after another becomes "disk full" for good, until every copy is on a spot machine. The disks are as free as at first
+when the spot machines are reclaimed, and all is lost. The control's disks have 260 MB and nothing else.
+"""
 
 from tools.spot_machines import *
 

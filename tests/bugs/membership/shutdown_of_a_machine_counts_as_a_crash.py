@@ -1,4 +1,4 @@
-# Bug S7004: open.
+# Bug S7004: fixed.
 """LOST state and ERROR. It takes one ordinary fault: a machine is shut down, which sends SIGTERM to every process on
 it. That is what `reboot`, `poweroff` and a cloud's stop do to a node that was started from a shell, and systemd to a
 unit without `KillMode=mixed`. Right: all three go on elsewhere. They do in the control, which sends SIGKILL to the

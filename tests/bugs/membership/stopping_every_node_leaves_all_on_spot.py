@@ -1,7 +1,9 @@
-"""D27, D15, D5. The whole cluster is stopped for the night or for an upgrade, as by `systemctl stop upwell` on every
-machine: each node gets SIGTERM, 0.2 s apart, the steady ones first. They hand their votes and copies to the spot
-machines, which are then given back. The steady machines start again with their disks whole, and nothing answers,
-nor does `forget` or `resume` help. Right: it goes on, as it does after a power cut, which is the control."""
+# Bug S7209: fixed.
+"""The whole cluster is stopped for the night or for an upgrade, as by `systemctl stop upwell` on every machine: each
+node gets SIGTERM, 0.2 s apart, the steady ones first. They hand their votes and copies to the spot machines, which
+are then given back. The steady machines start again with their disks whole, and nothing answers, nor does `forget`
+or `resume` help. Right: it goes on, as it does after a power cut, which is the control.
+"""
 
 from tools.spot_machines import *
 

@@ -1,4 +1,4 @@
-# Bug S7003: open.
+# Bug S7003: fixed.
 """LOST data, or a HANG for as long as the fault lasts. It takes one rack's failure: its switch stops delivering to
 it, and the rack never returns. Right: the outside copy takes over. It does in the control, where the rack is cut off
 in both directions. It was first seen on a hundred nodes, where one such partition of one rack stopped a shard for

@@ -1,4 +1,4 @@
-# Bug S7013: open.
+# Bug S7013: fixed.
 """ERROR, with one ordinary fault: a task fails after its node dies, since a global that earlier tasks had changed
 passed for unchanged. A module has `rate = np.exp(0.0)`. Each task decays it ten times, and sends it to an actor. The
 node dies during the fourth task, which raises `NondeterminismError`. Right: it returns the rate that it had sent, as

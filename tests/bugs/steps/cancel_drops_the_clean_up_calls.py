@@ -1,13 +1,12 @@
-"""LOST (B1, B2), silent, with no fault: the calls that a cancelled task makes in its `finally` are cancelled too.
+# Bug S7205: fixed.
+"""LOST, silent, with no fault: the calls that a cancelled task makes in its `finally` are cancelled too.
 
-A task takes a licence from an actor, and gives it back in a `finally`, by `pool.release.remote()`. The actor is busy with another
-caller for a moment. The task is cancelled with the defaults, and its `finally` runs. The call is submitted after the cancellation,
-and has an ID, yet never takes effect, so the licence is gone for good. In the control the task raises by itself.
-
-Cause: `wind_up` (`store/tables/progress.rs`) calls `cancel::spread` again as a cancelled step ends, and that cancels every
-unfinished submission in its history, also those that it made after it had been interrupted.
-Fix: spread only to what the step had submitted by the time that its worker raised the interrupt.
+A task takes a licence from an actor, and gives it back in a `finally`, by `pool.release.remote()`. The actor is busy
+with another caller for a moment. The task is cancelled with the defaults, and its `finally` runs. The call is
+submitted after the cancellation, and has an ID, yet never takes effect, so the licence is gone for good. In the
+control the task raises by itself.
 """
+
 import time
 
 from harness import CONTROL, get, ray, run, start, until

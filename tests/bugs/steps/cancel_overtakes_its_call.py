@@ -1,15 +1,13 @@
-"""WRONG (D51, D13), silent, with one death: a saved cancellation is dropped, and the call takes effect seconds later.
+# Bug S7204: fixed.
+"""WRONG, silent, with one death: a saved cancellation is dropped, and the call takes effect seconds later.
 
-A script finds another's actor by name, so its calls go by way of the node that made the actor. That node dies. The script
-makes a call of 5 s, and queues `erase` behind it. An earlier call's reply then tells its shard where the actor is. It cancels
-`erase`, and `cancel` returns. Over 5 s later `erase` begins, takes effect, and gives its result. In the control nothing dies,
-`erase` raises `TaskCancelledError`, and has no effect. (The node is frozen first, as a machine that loses power is silent.)
-
-Cause: calls have turns, so that they may overtake each other when the route changes, but `ActorMessage::Cancel` has none.
-It takes the new route, and `cancel::arrive` (`store/tables/cancel.rs`) finds no such step, since the call is still on the old
-route or in `Actor::early`. It then drops the cancellation, and the owner does not send it again, as it does for a task (`chase`).
-Fix: send the call's turn with the cancellation, and keep it until that turn has come, as a `Fence` is kept.
+A script finds another's actor by name, so its calls go by way of the node that made the actor. That node dies. The
+script makes a call of 5 s, and queues `erase` behind it. An earlier call's reply then tells its shard where the
+actor is. It cancels `erase`, and `cancel` returns. Over 5 s later `erase` begins, takes effect, and gives its
+result. In the control nothing dies, `erase` raises `TaskCancelledError`, and has no effect. (The node is frozen
+first, as a machine that loses power is silent.)
 """
+
 import json
 import subprocess
 import sys
@@ -19,7 +17,7 @@ import harness
 import psutil
 from harness import CONTROL, cli, get, kill, ray, run, up
 
-MAKER = '''
+MAKER = """
 import sys, time
 import upwell as ray
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -39,7 +37,7 @@ ray.init(sys.argv[1], namespace="lab")
 place = NodeAffinitySchedulingStrategy("00000003", soft=False)
 ray.get(Store.options(name="store", lifetime="detached", scheduling_strategy=place).remote().read.remote())
 print(ray.get_runtime_context().get_node_id())
-'''
+"""
 
 
 def main():

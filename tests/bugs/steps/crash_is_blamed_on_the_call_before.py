@@ -1,4 +1,4 @@
-# Bug S7006: open.
+# Bug S7006: fixed.
 """ERROR in place of a result, with the call's effect LOST. It takes no fault but one call that ends its worker.
 Seen, with default options: a call puts or returns 25 MB and ends well. The next call, which was already queued, ends
 the process (`os._exit`, a C library's `exit`, or SIGKILL). The *first* call raises `CallCrashedError`, and the actor

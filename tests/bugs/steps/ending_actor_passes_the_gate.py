@@ -1,4 +1,4 @@
-# Bug S7007: open.
+# Bug S7007: fixed.
 """WRONG and TWICE, silently. It takes one ordinary fault: a node is cut off just as a task there lets go of an
 actor. Seen: a task gives a random number to a recorder actor, and returns it. The recorder then ends, and its `.bz2`
 archive is finished, its `MemoryHandler` is flushed, or its `atexit` handler appends. The node can save nothing just

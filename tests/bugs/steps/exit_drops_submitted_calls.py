@@ -1,4 +1,4 @@
-# Bug S7000: open.
+# Bug S7000: fixed.
 """LOST, silently. It takes no fault: a task that ends by `sys.exit` or `os._exit`, with default options. Seen: a
 task hands 20 MB to an actor, makes a small call, prints, and exits with 7. Neither call ever reaches the actor, in
 any of its four attempts. The same happens to an actor that calls `os._exit`, and to a worker that signals itself.

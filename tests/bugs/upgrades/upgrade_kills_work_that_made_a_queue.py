@@ -1,4 +1,4 @@
-# Bug S7005: open.
+# Bug S7005: fixed.
 """LOST state, and an ERROR in place of a result. No fault: only the upgrade from 0.2.0, as the changelog describes
 it. An actor and an unfinished task have each made a `ray.util.queue.Queue`. Afterwards the actor is dead for good,
 with all that it had acknowledged, and the task raises NondeterminismError ("its call number 1, to _QueueActor, was
