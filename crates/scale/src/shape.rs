@@ -37,6 +37,9 @@ pub struct Shape {
     /// Save in memory, and sync in the background.
     #[arg(long)]
     pub memory_durability: bool,
+    /// Workers wait for each save, as with `UPWELL_WORKERS_WAIT=1`.
+    #[arg(long)]
+    pub workers_wait: bool,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// A scenario fails if it waits for one thing for this many simulated seconds.

@@ -163,7 +163,7 @@ fn lasting_spillback_goes_to_a_few_spill_targets_and_seldom_through_a_global_sch
 
 #[test]
 fn slow_disks_soon_hold_up_no_healthy_node_and_then_nothing_moves() {
-    let seconds = scenario::<SlowDisks>("--nodes 24 --slow 2 --undeclared").run().unwrap();
+    let seconds = scenario::<SlowDisks>("--nodes 24 --slow 2 --undeclared --workers-wait").run().unwrap();
     assert!(seconds[1].healthy_nodes_held_up >= 2, "{seconds:?}");
     let later = seconds[5..].iter().map(|it| (it.healthy_nodes_held_up, it.nodes_called_slow, it.views, it.restarts));
     assert_eq!(Vec::from_iter(later), [(0, 2, 0, 0.0); 2], "{seconds:?}");

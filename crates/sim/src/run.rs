@@ -113,7 +113,6 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
         workload.add_scenes_for_running_ahead(seed, nodes);
     }
     workload.library.append_percent = setup.append_percent;
-    workload.library.workers_run_ahead = setup.workers_run_ahead;
     workload.library.output_snapshot_percent = setup.output_snapshot_percent;
     workload.library.reserve_percent = setup.reserve_percent;
     let Workload { library, scripts } = workload;

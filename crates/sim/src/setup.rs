@@ -19,6 +19,8 @@ pub struct Setup {
     pub latecomers: usize,
     /// How many of the last nodes are on spot machines.
     pub spot_nodes: usize,
+    /// The machines take turns among this many racks. With none they have no such label.
+    pub racks: usize,
     pub cpus_per_node: u32,
     /// How many drivers in a hundred choose to run ahead of the log.
     pub ahead_percent: usize,
@@ -65,9 +67,10 @@ impl Setup {
             machines: (0..machines).collect(),
             latecomers: 0,
             spot_nodes: 0,
+            racks: 0,
             cpus_per_node: 2,
             ahead_percent: 0,
-            workers_run_ahead: false,
+            workers_run_ahead: true,
             output_snapshot_percent: 0,
             reserve_percent: 0,
             append_percent: 0,
@@ -115,6 +118,7 @@ impl Setup {
                 name_fan_out: unit_bytes.div_ceil(512),
             };
         }
+        setup.workers_run_ahead = rng.percent(85);
         setup
     }
 }

@@ -36,7 +36,8 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    pub fn new(setup: Setup, library: Library, trace: impl Into<Trace>) -> Self {
+    pub fn new(setup: Setup, mut library: Library, trace: impl Into<Trace>) -> Self {
+        library.workers_run_ahead = setup.workers_run_ahead;
         let mut cx = Context::new(&setup, library, trace.into());
         cx.tell(Detail::Faults, format_args!("{setup:?}"));
         let hosts: Vec<_> = (0..setup.machines.len()).map(|id| Host::new(id, &setup)).collect();

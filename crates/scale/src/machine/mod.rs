@@ -87,7 +87,7 @@ impl Machine {
             seed: self.rng.word(),
             limits: Limits::default(),
             replays_go_first: true,
-            workers_run_ahead: false,
+            workers_run_ahead: !shape.workers_wait,
         };
         let delay = Duration::from_micros(self.rng.word() % START_WINDOW.as_micros() as u64);
         self.agenda = Agenda::new();

@@ -47,6 +47,7 @@ pub struct Host {
     limits: Limits,
     cpus: u32,
     is_spot: bool,
+    rack: Option<usize>,
     cluster_size: usize,
 }
 
@@ -69,6 +70,7 @@ impl Host {
             cluster_config: setup.cluster_config,
             limits: setup.limits,
             cpus: setup.cpus_per_node,
+            rack: setup.machines[id].checked_rem(setup.racks),
             is_spot: id >= setup.machines.len() - setup.spot_nodes,
             cluster_size: setup.machines.len(),
         }
@@ -136,7 +138,7 @@ impl Host {
         let mut resources = Resources::cpus(self.cpus);
         resources.add(&desks(DESKS_PER_NODE));
         let config = Config {
-            info: NodeInfo { peer, machine, rack: None, labels, resources },
+            info: NodeInfo { peer, machine, rack: self.rack.map(|rack| format!("rack-{rack}")), labels, resources },
             found: (self.id == 0 && self.starts == 1).then_some(self.cluster_config),
             contacts: self.others().filter(|_| self.has_contacts).take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),

@@ -86,6 +86,9 @@ impl Workload {
         let (steps, deterministic, pause) = (rng.within(10..=80), rng.percent(40), rng.span_ms(1..=40));
         let script = scenes::neighbour(&mut self.library, steps, deterministic, pause, placement).script;
         self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 1, 2, 3])));
+        if seed.is_multiple_of(3) {
+            self.scripts.push(scenes::quitter(&mut self.library, placement).script);
+        }
         if self.library.max_retries > 0 {
             let write = |library: &mut _| stepping::busy_simulator(library, &mut rng, Function::default(), placement);
             self.scripts.push(self.library.nondeterministic(write).script);

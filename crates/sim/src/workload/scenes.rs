@@ -212,6 +212,21 @@ pub fn crasher(library: &mut Library) -> Scene {
     Scene { script: library.add(Function::of(body)), star }
 }
 
+/// A task hands an actor a large value and then makes another call, and takes its worker down at once. The star is the
+/// method.
+pub fn quitter(library: &mut Library, placement: Placement) -> Scene {
+    let (class, star) = (library.add(Function::default()), library.add(Function::default()));
+    let calls = [Call(0, star.with(&[1], &[])), Call(0, star.with(&[], &[]))];
+    let task = library.add(Function::of([Put { large: true, export: None }].into_iter().chain(calls).chain([Crash])));
+    let body = [
+        Actor(class.with(&[], &[]), Placement::Anywhere, None),
+        Task(task.with(&[], &[0]), placement),
+        Get(vec![1]),
+        Compute(Duration::from_secs(1)),
+    ];
+    Scene { script: library.add(Function::of(body)), star }
+}
+
 /// The driver leaves at once, and its actor holds itself. A chain of tasks that nobody waits for goes on calling it.
 /// The star is the method.
 pub fn orphan(library: &mut Library, links: usize, pause: Duration) -> Scene {

@@ -18,6 +18,7 @@ fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>)
     let body: Vec<_> = (0..repeats).flat_map(|nth| write(&mut library, nth)).collect();
     let script = library.add(Function::of(body));
     let (mut setup, brief) = (Setup::plain(0, MACHINES), Duration::from_micros(10));
+    setup.workers_run_ahead = false;
     setup.costs.latency = Duration::from_millis(2);
     (setup.costs.session_latency, setup.costs.sync, setup.costs.turn) = (brief, brief, brief);
     (setup.costs.worker_start, setup.costs.bandwidth_bytes_per_us) = (brief, 100_000);

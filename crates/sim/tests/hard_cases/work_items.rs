@@ -160,3 +160,16 @@ fn two_groups_that_have_each_lost_a_bundle_do_not_wait_for_each_other() {
         },
     );
 }
+
+#[test]
+fn a_task_that_exits_at_once_has_made_its_calls() {
+    stage(
+        |library| scenes::quitter(library, GO_AWAY),
+        |sim, method| {
+            sim.strike(Fault::StallBlobs(PAUSE / 4));
+            finish_work(sim)?;
+            assert_eq!(sim.oracle().starts_of(method).len(), 2);
+            Ok(())
+        },
+    );
+}
