@@ -55,6 +55,10 @@ class Surroundings:
         if leading and ray_libraries.FOLDER in path:  # A folder of PYTHONPATH may have the real Ray.
             leading = [*map(str, self.folders), ray_libraries.FOLDER, *leading]
         merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
+        if program.environment.interpreter:
+            from upwell._worker.startup import interpreters
+
+            merged = interpreters.with_packages_first(merged, [*tasks_own, *self._leading])
         if merged != sys.path:
             if not is_new and outline.would_import_otherwise(merged):
                 raise Outdated
@@ -113,8 +117,9 @@ class Surroundings:
         inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
         os.environ["RAY_JOB_ID"] = program.job
-        if program.mark:
+        if program.mark or program.is_detached_from_job:
             Mark(program.mark, attachment.session)
+        if program.mark:
             if program.sources:
                 os.environ[JOB_VARIABLE] = program.sources.driver
             if "UPWELL_ADDRESS" not in environment.env_vars:
