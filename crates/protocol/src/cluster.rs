@@ -340,7 +340,7 @@ impl View {
         let leaves_all_to_spot = !leaver.is_spot() && steady.len() < machines.len() && steady.len() < 2;
         machines.len() >= self.copies_to_save()
             && machines.iter().any(|machine| **machine != leaver.machine)
-            && !(leaves_all_to_spot && !steady.contains(&leaver.machine))
+            && (!leaves_all_to_spot || steady.contains(&leaver.machine))
     }
 
     fn successors_of(&self, node: NodeId) -> impl Iterator<Item = &NodeInfo> {
