@@ -51,6 +51,9 @@ def make_private_folder(folder: str) -> None:
 def start_driver_gate() -> None:
     """From now on, what could show anything waits for the submissions of a driver that runs ahead."""
 
+def write_past_driver_gate(descriptor: int, bytes: bytes) -> bool:
+    """For what its node has sent. Returns False, and writes nothing, if there is no such gate."""
+
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 
@@ -1780,6 +1783,8 @@ class TaskContext:
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
     def note_cancelled(self, step: bytes) -> None:
         """It counts as that from now on, though the node has not said so."""
+    def report_interruption(self, step: bytes) -> None:
+        """It is about to get its exception, and its cancellation is not to reach what it submits after that."""
     def is_to_unwind(self, step: bytes) -> bool:
         """See `protocol::session::Unwind`, for this and the next three."""
     def may_undo(self, step: bytes) -> bool: ...

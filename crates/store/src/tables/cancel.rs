@@ -5,13 +5,18 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::{Cancel, ExtraOptions, Failure, Kind, Spec, TaskId};
+use upwell_protocol::{ActorId, Cancel, ExtraOptions, Failure, Kind, Spec, TaskId};
 
+use super::actor::Turn;
 use super::delivery::Delivery;
 use super::objects::{Marks, Waiter};
 use super::record::{ActorMessage, ShardMessage};
 use super::work_item::{Answer, Progress, Step, StepId, WorkItem};
 use super::{Effect, Tables, actor_messages, chains, progress, streams, unwinding};
+
+const TAKES_TURNS_SINCE: u32 = 39;
+/// Until then a cancellation also reached what its step had submitted as it cleaned up.
+pub(super) const SPARES_CLEAN_UP_SINCE: u32 = 39;
 
 /// At the submission's owner. One that has ended, or is not a task or a call, is left alone.
 pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
@@ -19,7 +24,9 @@ pub(super) fn seek(d: &mut Delivery, cancel: Cancel) {
     streams::consume(d, task, u32::MAX);
     if let Some((_, actor)) = d.tables.call_queues.find(task) {
         if !void(d, task) {
-            actor_messages::send(d, actor, ActorMessage::Cancel(cancel));
+            let turn = d.tables.objects.next_turn(actor).filter(|_| d.tables.format >= TAKES_TURNS_SINCE);
+            let message = turn.map_or(ActorMessage::Cancel(cancel), |turn| ActorMessage::CancelBefore(cancel, turn));
+            actor_messages::send(d, actor, message);
         }
     } else if d
         .tables
@@ -51,6 +58,22 @@ pub(super) fn arrive(d: &mut Delivery, work_item: TaskId, cancel: Cancel) {
     }
 }
 
+/// At the actor. The call may be on an older route, and then the cancellation is kept until it has come.
+pub(super) fn await_call(d: &mut Delivery, actor: ActorId, cancel: Cancel, turn: Turn) {
+    if let Some(step) = find(d, actor.task, cancel) {
+        mark(d, step, cancel);
+    } else if d.tables.work_items.actor(actor).is_some_and(|it| !it.has_all_before(cancel.task.owner(), turn)) {
+        d.tables.early_cancels.entry(actor).or_default().push((cancel, turn));
+    }
+}
+
+/// The actor has taken a call, or has moved.
+pub(super) fn retry_early(d: &mut Delivery, actor: ActorId) {
+    for (cancel, turn) in d.tables.early_cancels.remove(&actor).unwrap_or_default() {
+        actor_messages::run(d, actor, ActorMessage::CancelBefore(cancel, turn));
+    }
+}
+
 /// The work item's step that is meant, if it is open and is no constructor.
 fn find(d: &mut Delivery, work_item: TaskId, cancel: Cancel) -> Option<StepId> {
     let here = d.tables.work_items.get_mut(&work_item).filter(|it| it.actor.is_none() || work_item != cancel.task)?;
@@ -78,7 +101,7 @@ pub(super) fn mark(d: &mut Delivery, id: StepId, cancel: Cancel) {
     }
 }
 
-/// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it ends.
+/// Cancels what a step has submitted, if it is cancelled recursively. It may submit more until it is interrupted.
 pub(super) fn spread(d: &mut Delivery, id: StepId) {
     let Some(cancel) = d.tables.cancellation(id).filter(|cancel| cancel.recursive) else { return };
     let Some(step) = d.tables.step(id) else { return };

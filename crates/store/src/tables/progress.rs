@@ -94,7 +94,9 @@ fn wind_up(d: &mut Delivery, id: StepId, results: &mut [Value]) -> bool {
     if work_item.unwinding(id.index).is_none() {
         streams::finish(d, id);
     }
-    cancel::spread(d, id);
+    if d.tables.format < cancel::SPARES_CLEAN_UP_SINCE {
+        cancel::spread(d, id);
+    }
     let is_cancelled = d.tables.cancellation(id).is_some();
     let work_item = d.tables.work_items.named(id.work_item);
     if let Some(extension) = &mut work_item.extension {
@@ -172,5 +174,6 @@ pub(super) fn move_work_item(d: &mut Delivery, id: TaskId, to: ShardId, reason: 
     d.send(to, ShardMessage::WorkItem(Box::new(work_item)));
     // Only now, since an actor may have called itself, and that fence must follow it.
     sent.into_iter().for_each(|(actor, call)| actor_messages::send_fence(d, actor, call));
+    super::cancel::retry_early(d, id.actor());
     d.tables.objects.release_all(holds);
 }

@@ -15,7 +15,7 @@ use upwell_protocol::{
 };
 
 use super::absences::Absence;
-use super::actor::{Call, Fence};
+use super::actor::{Call, Fence, Turn};
 use super::appends::AppendRecord;
 use super::background::Extent;
 use super::crashes::Crash;
@@ -303,6 +303,10 @@ pub enum Record {
         driver: CallerId,
         measures: Box<upwell_protocol::metrics::Measures>,
     },
+    /// The step's worker has been killed, after an output snapshot beyond the one that it was restored from.
+    GotFurther(StepId),
+    /// The cancelled step has been interrupted. A recursive cancellation reaches all that it has submitted until now.
+    Interrupted(StepId),
 }
 
 /// Who asked, and so who holds what was made.
@@ -494,6 +498,8 @@ pub(super) enum ActorMessage {
     Fence(Fence),
     /// Its job's script has ended, and its time is up.
     Expel,
+    /// As `Cancel`, for a call that has a turn before this one. It may overtake that call, and then waits for it.
+    CancelBefore(Cancel, Turn),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
