@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, CallerId, Epoch, GroupId, Lsn, ShardId, Spec, codec};
+use upwell_protocol::{ActorId, CallerId, Epoch, GroupId, Lsn, ObjectId, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
 use super::objects::Objects;
@@ -16,6 +16,7 @@ use super::work_item::WorkItem;
 use super::{Effect, Tables, actor_messages};
 
 const KEEPS_LATE_GROUPS_SINCE: u32 = 37;
+pub(super) const ENDS_IN_ORDER_SINCE: u32 = 39;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct OrphanSets {
@@ -122,6 +123,8 @@ pub(super) fn note_making(d: &mut Delivery, by: By, spec: &Spec, is_group: bool,
     let (actor, driver) = (spec.id.actor(), spec.driver);
     if matches!(by, By::Lease { driver: true, .. }) {
         note_actor(d.tables, driver, actor);
+    } else if has_detached_maker && d.tables.format >= ENDS_IN_ORDER_SINCE {
+        // It ends with its last handle.
     } else if is_group && !is_detached(d.tables, by) {
         d.send(driver.shard, ShardMessage::OrphanSet(driver, Word::Keep(actor.task.group())));
     } else if !is_group && !has_detached_maker && matches!(by, By::Step { .. }) {
@@ -174,6 +177,10 @@ pub fn open(tables: &Tables) -> impl Iterator<Item = CallerId> {
 /// What ends with the driver, placement groups included.
 pub(super) fn actors(tables: &Tables, driver: CallerId) -> impl Iterator<Item = ActorId> {
     tables.orphan_sets.made.get(&driver).into_iter().flatten().copied()
+}
+
+pub fn ends_with(tables: &Tables, driver: CallerId, actor: ObjectId) -> bool {
+    tables.orphan_sets.made.get(&driver).is_some_and(|made| made.contains(&actor.task.actor()))
 }
 
 pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
@@ -259,7 +266,11 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             // Such an orphan set always has survivors, so it is closed only by a poll.
             let word = if scattered.remove(&driver) { Word::Over } else { Word::Closed };
             let made = made.remove(&driver);
+            let actors = Vec::from_iter(made.iter().flatten().map(|actor| actor.object()));
             end_all(d, made, &ActorMessage::Orphan);
+            if d.tables.format >= ENDS_IN_ORDER_SINCE {
+                d.tables.leases.stop_retaining(actors.into_iter(), &mut d.tables.objects);
+            }
             d.tables.jobs.note_closing(driver);
             d.tables.deleted_jobs.remove(&driver);
             d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
