@@ -51,6 +51,9 @@ def make_private_folder(folder: str) -> None:
 def start_driver_gate() -> None:
     """From now on, what could show anything waits for the submissions of a driver that runs ahead."""
 
+def write_past_driver_gate(descriptor: int, bytes: bytes) -> bool:
+    """For what its node has sent. Returns False, and writes nothing, if there is no such gate."""
+
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 
@@ -1653,6 +1656,8 @@ class Gate:
         any more."""
     def report_obstacle(self, reason: str) -> None:
         """The node fails the steps that are running, and then ends this worker."""
+    def is_closed(self) -> bool:
+        """Whether even inputs and turns wait for the next output snapshot."""
     def is_quiet(self) -> bool:
         """Whether a step is running, and an output snapshot of this moment would go with no call, item or reply."""
     def give_up(self) -> None:
@@ -1778,6 +1783,8 @@ class TaskContext:
     def is_cancelled(self, step: bytes | None = None) -> bool: ...
     def note_cancelled(self, step: bytes) -> None:
         """It counts as that from now on, though the node has not said so."""
+    def report_interruption(self, step: bytes) -> None:
+        """It is about to get its exception, and its cancellation is not to reach what it submits after that."""
     def is_to_unwind(self, step: bytes) -> bool:
         """See `protocol::session::Unwind`, for this and the next three."""
     def may_undo(self, step: bytes) -> bool: ...

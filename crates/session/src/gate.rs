@@ -55,6 +55,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Notify { .. } => Class::Print,
         Op::Begin
         | Op::Dying
+        | Op::WroteToValue
         | Op::Warn { .. }
         | Op::OutputSnapshot(_)
         | Op::Uncover
@@ -70,6 +71,11 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
 /// Whether a process that is restored from an earlier output snapshot would disagree with it.
 fn outdates_chain(request: &Request) -> bool {
     matches!(class_of(request), Class::Output | Class::Rider) && !matches!(request.op, Op::Release(_) | Op::Flush)
+}
+
+/// The same for a process that is ending, and stores its last output on its lease. Only its result can show that.
+fn outdates_chain_at_exit(request: &Request) -> bool {
+    outdates_chain(request) && !matches!(request.op, Op::Put { kind: PutKind::Code, .. } | Op::Pin(_))
 }
 
 fn is_print(request: &Request) -> bool {
@@ -206,9 +212,7 @@ impl Gate {
     }
 
     fn must_hold(&mut self, request: &Request) -> bool {
-        // No history has these, and only a later output could show them.
-        let is_on_lease = request.within.is_none() && matches!(request.op, Op::Put { .. } | Op::Pin(_));
-        if self.owes_notice && outdates_chain(request) && !is_on_lease {
+        if self.owes_notice && outdates_chain_at_exit(request) {
             self.give_owed_notice();
         }
         let is_exempt =
@@ -245,8 +249,12 @@ impl Gate {
                 if self.has_spare_holds {
                     (self.unsent_holds, self.is_stale) = (None, true);
                 }
+                // The image takes inputs into the log, and draws off the books, that the chain would make anew. A
+                // recovery still goes on from that, so no print may leave before the next output snapshot.
+                self.has_printed_draw |= self.position == Position::Closed;
+                self.is_stale |= self.held.iter().any(|(it, _)| is_print(it));
                 if self.has_holding() && self.sealed.is_none() {
-                    self.release_those(|request| !matches!(request.op, Op::Release(_) | Op::Hold(_)));
+                    self.release_those(|it| !matches!(it.op, Op::Release(_) | Op::Hold(_)) && !is_print(it));
                 }
                 self.has_holding() && self.sealed.is_some()
             }
@@ -387,7 +395,7 @@ impl<I: RecordedInputs> Session<I> {
     /// all.
     pub fn open_gate_for_exit(&mut self) {
         self.sort_outputs();
-        let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain(it));
+        let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain_at_exit(it));
         if is_idle && self.gate.sealed.is_none() && self.is_covered() {
             let gate = &mut self.gate;
             let turns: VecDeque<_>;
@@ -574,6 +582,11 @@ impl<I: RecordedInputs> Session<I> {
     /// The same, and a recovery would go on from that output snapshot.
     pub(crate) fn has_current_chain(&self) -> bool {
         self.is_covered() && !self.gate.is_in_reserve
+    }
+
+    /// Whether even inputs and turns wait for the next output snapshot.
+    pub fn is_gate_closed(&self) -> bool {
+        self.gate.position == Position::Closed
     }
 
     pub fn is_gated(&self) -> bool {

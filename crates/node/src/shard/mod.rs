@@ -587,7 +587,7 @@ impl Shard {
     fn collect(&mut self, cx: &mut Context) {
         self.sweeper.poll(cx, &mut self.shard_log);
         while let Some(driver) = self.callers.poll_departed(cx.now) {
-            self.shard_log.commit(cx, Record::Leave(driver));
+            self.session_router().end_lease(cx, driver);
         }
         self.termination_check.poll(cx, &mut self.shard_log);
         self.lingering.poll(cx, &mut self.shard_log);
@@ -815,6 +815,10 @@ impl Shard {
     /// This shard, and when the save began that it is waiting for.
     pub fn pending_save(&self) -> Option<(ShardId, Time)> {
         Some((self.shard_log.shard, self.shard_log.stopwatch.running_since()?))
+    }
+
+    pub fn into_tables(self) -> upwell_store::tables::Tables {
+        self.shard_log.into_tables()
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -193,6 +193,10 @@ impl RequestHandler<'_> {
                 output_snapshots::pass_inexact(cx, self.shard_log, self.executor, id.session, reason)
             }
             Op::Obstructed(reason) => self.fail_obstructed(cx, asker, reason),
+            Op::WroteToValue if self.executor.fail_for_write(cx, self.shard_log, id.session, reader.task) => {
+                self.end_process(asker)
+            }
+            Op::WroteToValue => {}
             Op::StaleLook => self.handle_stale_look(cx, asker),
             Op::Uncover => output_snapshots::uncover(cx, self.shard_log, self.executor, id.session),
 
@@ -221,6 +225,7 @@ impl RequestHandler<'_> {
             Op::Turns(piece) => self.add_turns(cx, asker, piece),
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
             Op::ReadCancellation => self.note_cancellation_read(cx, asker),
+            Op::Interrupted => self.note_interruption(cx, asker),
             Op::KeepInputs => self.keep_inputs(asker),
             Op::HasChanged(when) => self.note_change(asker, when),
             Op::Dying => self.executor.crash_evidence.handle_dying(id.session, reader.task),
