@@ -19,11 +19,31 @@ The failed attempt is not undone. To leave it out would take a restore and a rep
 
 Pauses and answers are notes among the driver's [sources](a-job-keeps-its-code.md), where the first with a key stands. So nothing new is stored, and of two people who answer at once, one is refused.
 
-A call to each actor would never reach one that loops, or a task's worker. So each step asks how many answers there are, as it begins and after each `get` or `wait`, and records that. A process believes its last answer for two seconds, and a resumed step waits as long, so all that follows it has the edit.
-A replay takes each edit at the same point, a pickled actor takes them again at its next call, and a task that had none is not replayed on a worker that has some. The result of a deterministic task that had an edit is copied, since its lineage has the old code.
+A call to each actor would never reach one that loops, or a task's worker. So each step asks how many answers there are, as it begins and after each `get` or `wait`, and records that. A process believes its last answer for two seconds, and the first to hear of an edit waits as long, so all that follows from it has the edit.
+A replay takes each edit at the same point, a pickled actor takes them before its code is loaded, and a task that had none is not replayed on a worker that has some. The result of a deterministic task that had an edit is copied, since its lineage has the old code.
 The asking goes to one shard, at half a question a second for each busy worker. That suits hundreds of workers, and not tens of thousands.
 
 Functions get their new code in place, by what [`upwell replay`](replay-under-a-debugger.md) uses. The script tells which of its functions it has waited in, and an edit of any of those is refused, since a running frame keeps its code.
+
+## Which edits are carried over
+
+0.3.0 patched whatever it was given, and refused what was on a list. Testers wrote 25 programs against it, and in 14 the job went on with a wrong answer or lost state, mostly in silence: a jitted loss, a default, a child process, a lambda with another's code.
+
+| Option | Why not |
+|---|---|
+| Add those to the list | The next library's wrapper would be missed in turn |
+| Ask each process what it holds, and commit in two phases | It is exact for closures, but a busy actor would not answer, and no process knows what a number was computed from |
+| Clear the caches of JAX and `functools` | Another list. A cache may also hold the only copy of some state |
+| **Accept the kinds that are exact, by the source, and follow each edited name to its users** | Chosen. The others were not built |
+
+`carrying_over.py` has the kinds. `uses.py` walks back from an edited name through callers, aliases and functions that return it. The edit is refused if that ends at an import, a constructor, a wrapper that is not known to be transparent, or a process that takes no edits. A method of an unknown object is taken for any method of that name, so a doubt is a refusal. Only the files that have a word on the way are parsed.
+Processes note just what the source cannot show: which of the script's functions may be running, which of its globals exist, and that there is a child or a detached actor.
+
+**The price** is false refusals, for which there is `--force`. With a `DataLoader`'s workers, any method of a plain class is refused. So is all that a jitted function calls.
+
+**What the source hides.** A function that is reached only by `getattr`, or that a library calls back from a constructor, is not followed. An edit of it is applied, and what the old one had given stays.
+
+`tests/test_mending_at_random.py` compares a mended job, which loses its script's or its learner's process, with plain Python that is started on the edited files. That is stricter than switching code in place, since any value that was derived from the old code shows.
 
 ## An error in the script
 
@@ -55,7 +75,7 @@ At first the statement was begun again whole. So after the typo in `print(ray.ge
 | **Keep those that submit, wait or take an item, by their text; refuse the other repeats that can be seen** | Chosen |
 
 A kept value serves once, and only in the statements that stand for the failed one: a first draft offered it to the whole block, where a later call with the same text would have had stale weights. A ref that has failed is not kept.
-Refused are a comprehension that has submitted or read an iterator in part, a function of another module that has waited, a call whose text was edited, and a statement that was moved past the script's place in a loop. A plain helper that had changed something before it raised does so again, as an actor's call does.
+Refused are a comprehension that has submitted or read an iterator in part, a function of another module that has waited, a call whose text was edited, and a statement that was moved past the script's place in a loop.
 
 The same reading found three faults of the handover. An inner function took over the `with` of the one around it, which then never exited. A second handover lost `self` for `super()`. A generator stayed open after an error had left its loop.
 
@@ -68,7 +88,9 @@ A second reader found more that was silently done twice, since effects were know
 | `report(actor.stream.remote())`, which raises halfway | The kept stream lacked the items that had been read | Refused |
 | An iterator in an attribute, given by keyword, or unpacked; a file given to `pickle.load` | The items that had been read | Refused |
 
-It is still a list of names and kinds. A counter of submissions around each call would be exact for those, but the rewritten code may name nothing of Upwell's, and no counter sees a queue or a file. A helper of the user's that takes an item under another name is run again.
+That was still a list of names, and testers passed it with a helper that takes an item, with `remote_many`, and with a loop in a coroutine. So it is turned round: a statement notes what each call has called, and `effects.py` says whether that is known to change nothing.
+It knows functions of a few packages that only compute, and reads the user's own functions, also as far as they had run when the error left them. Any other call is named and refused. A draw from a random generator counts as an effect, and `print` does not. A library's call that itself raised begins again, as an actor's call does.
+A first draft wrapped each callee in an expression that noted it. That changed the line which Python gives a chained call, and so its call site. Now only a method's object is wrapped.
 
 **Left out.** A function that calls the one which has raised keeps its code, so an edit to it is refused. So is an edit to the script's loop while it is a *call* that has paused. A library that would have caught the error, as one that retries does, is not seen, and the job pauses in vain.
 

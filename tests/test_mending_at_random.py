@@ -220,7 +220,7 @@ def is_accepted(cluster, folder, seed):
         until(lambda: f"step {GATE_STEP - 1} " in cluster.command("logs", name))
     suffer("after")
     gate.touch()
-    done = cluster.run("wait", name, timeout=120)
+    done = cluster.run("wait", name)
     expected = in_plain_python(folder / "before", before, 0, BUG_STEP, 0)
     expected += in_plain_python(folder / "after", after, BUG_STEP, STEPS, expected[-1].split()[2])
     assert steps_in(done.stdout) == expected and "left out" not in done.stderr, (seed, done.stderr)

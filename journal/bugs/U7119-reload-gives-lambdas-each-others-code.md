@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. WRONG answer, silent. No fault. A module has a table of reward terms, a lambda on each line, and an actor holds the one that it was configured with. While the job is paused, a term is added at the top of the table. After `upwell resume --reload` the actor's "speed" term computes the new "upright" term. That is the answer of neither the old code nor the new. "speed" was not edited, so the rewards should stay [0, 1, 2, 3, 4, 5]. With `--control` the term is added at the bottom, and they do.
 
-**Cause, from reading.** `_successor` (python/upwell/_worker/steps/edited_file.py:195) pairs namesakes by their order if there are as many, and otherwise by their first line. A code object's equality includes its line, so an unedited lambda that has moved matches only the stranger that now has its line. Swapping two entries swaps their code in the same way. `upwell replay` uses the same function (not tried).
+**Cause.** Namesakes were matched by their lines when their number had changed.
 
-**Fix.** None yet. The tester proposed: match by the syntax tree without positions first. Refuse the reload if an edited namesake has no one certain successor.
+**Fix.** They go by their order only if none has been added, removed or moved, and else by their code (`successors.py`). The table's statement has run, so this edit is refused.
 
 **Test.** `tests/bugs/mending/reload_gives_lambdas_each_others_code.py`.

@@ -2,8 +2,8 @@
 
 **Found by** a tester of 0.3.0. HANG, with no fault. A job with `--pause-on-error` gives its evaluations five seconds, and cancels those that are late. One had raised, and so was paused. Later the script has a `get` with a timeout of two seconds. Seen: nothing waits any more, and the script runs on. But the job is listed as paused for good, and no `get` of it ever times out again. Right: the job runs, and the timeout is raised. In the control the late evaluation is only slow.
 
-**Cause, from reading.** A pause is a note that lasts until the next answer (_core/pauses.py:100), whatever becomes of its step. _worker/steps/mending.py:191 and crates/store/src/tables/sources.rs ask only whether there is such a note. So it must be after `ray.kill`.
+**Cause.** A pause was a note that lasted until the next answer, whatever became of its step.
 
-**Fix.** None yet. The tester proposed: put the step's ID in the note, and count only notes whose step is unfinished. In the control the late evaluation is only slow.
+**Fix.** The note names its step. A cancelled step says that it has left. For one that was killed, whoever finds that it has a result says so: the script as it waits, a `get` that times out, or `resume`. Until one of those looks, the job is still listed as paused.
 
 **Test.** `tests/bugs/mending/job_stays_paused_for_a_cancelled_task.py`.

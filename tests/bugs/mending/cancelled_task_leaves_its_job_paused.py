@@ -1,4 +1,4 @@
-# Bug U7131: open.
+# Bug U7131: fixed.
 """HANG, and a WRONG listing. No fault. In a job with `--pause-on-error` one task of a batch raises and is paused.
 The script takes it for a straggler after `wait(timeout=...)`, cancels it and goes on. Nothing is paused any more,
 but the job stays listed as paused, and no `get` of it times out: `get(timeout=2)` of a slow task is still waiting

@@ -1,4 +1,4 @@
-# Bug U7116: open.
+# Bug U7116: fixed.
 """WRONG state and lines written TWICE, after one ordinary fault. A learner trains in one call, and logs its weight
 after each step. It raises at step 5, and is mended by `--reload`, which also changes its rate from 1 to 100. Its
 node dies at step 8, before its next checkpoint. Seen: the replay runs the first five steps with the new rate too.

@@ -1,4 +1,4 @@
-# Bug U7117: open.
+# Bug U7117: fixed.
 """WRONG answer, after one ordinary fault. A script that trains by itself, as CleanRL's do, raises at step 5. It is
 mended by `--reload`, which also changes its function `rate`. Its node dies at step 7, before its next savepoint.
 Seen: the recovered script has the old `rate` for good. Its weight falls from 305 to 9 between two lines of its log,

@@ -1,5 +1,5 @@
-# Bug U7137: open.
-"""Broken A broken promise, with no fault. The project has `try: env.step(action)` with `except ValueError`, for
+# Bug U7137: fixed.
+"""A broken promise, with no fault. The project has `try: env.step(action)` with `except ValueError`, for
 physics that blow up. Its learner also has a method called `step`, which gets a batch. That method raises a
 `ValueError`, as NumPy does for a wrong shape. Seen: the call does not pause, and nothing says why. Its error is its
 result, so the script's `get` of that ref fails again after each `--reload`. With `except Exception`, `submit` says

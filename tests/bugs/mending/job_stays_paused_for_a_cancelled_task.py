@@ -1,4 +1,4 @@
-# Bug U7130: open.
+# Bug U7130: fixed.
 """HANG, with no fault. A job with `--pause-on-error` gives its evaluations five seconds, and cancels those that are
 late. One had raised, and so was paused. Later the script has a `get` with a timeout of two seconds. Seen: nothing
 waits any more, and the script runs on. But the job is listed as paused for good, and no `get` of it ever times out

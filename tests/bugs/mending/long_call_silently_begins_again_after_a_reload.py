@@ -1,4 +1,4 @@
-# Bug U7129: open.
+# Bug U7129: fixed.
 """TWICE, with no fault. The learner trains in one long call. An evaluation task pauses the job, and is mended by
 `--reload`. Much later the learner raises for another reason, here a loss that is once not finite. Seen: the job does
 not pause, and nothing is printed. The call begins again from its first line, so all its updates are applied and

@@ -1,5 +1,5 @@
-# Bug U7136: open.
-"""Broken A broken promise, with no fault. A learner with a GPU trains in one long call, and has `upwell.savepoint()`
+# Bug U7136: fixed.
+"""A broken promise, with no fault. A learner with a GPU trains in one long call, and has `upwell.savepoint()`
 in its loop, as in docs/recovery.md. The job is submitted with `--pause-on-error`. Seen: no savepoint is ever taken.
 A warning says that it "was reached from outside the method", and the next advises calling `savepoint()`. So a death
 or a parking replays the whole training from its first line, on a GPU whose last bits may differ. Right: a few

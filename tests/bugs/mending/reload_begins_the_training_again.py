@@ -1,4 +1,4 @@
-# Bug U7127: open.
+# Bug U7127: fixed.
 """TWICE, silent. No fault. A script's training loop raises at its fourth step, the bug is mended, and `upwell resume
 --reload` says "The job goes on". The whole loop begins again from step 0, so the learner gets [0, 1, 2, 3, 0, 1, 2,
 3, 4, 5]. It should get each step once, or the reload should be refused. - coroutine: the loop is an `async def` of a

@@ -1,4 +1,4 @@
-# Bug U7133: open.
+# Bug U7133: fixed.
 """ERROR, with no fault. A paused job is mended by a new function in a helper module. The learner uses it, and so
 does the evaluation task, which the job has not yet called. Seen: the learner goes on. The evaluation fails with
 `AttributeError: Can't get attribute 'clip' on <module 'helpers'>`. It does not pause, so that error is its result

@@ -1,4 +1,4 @@
-# Bug U7132: open.
+# Bug U7132: fixed.
 """ERROR, with no fault. A paused job is mended by a new function in `utils.py`, which `learner.py` imports by `from
 utils import clip`. Seen: the command says that the job goes on, and the call raises `NameError: name 'clip' is not
 defined`. A second `--reload` is refused, since nothing has been edited. A new constant fails alike, and every other

@@ -1,4 +1,4 @@
-# Bug U7134: open.
+# Bug U7134: fixed.
 """ERROR, with no fault. A paused job is mended by overriding a method in a subclass. The new method calls `super()`.
 Seen: the command says that the job goes on, and the call raises `RuntimeError: super(): __class__ cell not found`.
 From reading, a new method's private names (`self.__x`) are not mangled either. Right: the job ends with the mended

@@ -1,4 +1,4 @@
-# Bug U7119: open.
+# Bug U7119: fixed.
 """WRONG answer, silent. No fault. A module has a table of reward terms, a lambda on each line, and an actor holds
 the one that it was configured with. While the job is paused, a term is added at the top of the table. After `upwell
 resume --reload` the actor's "speed" term computes the new "upright" term. That is the answer of neither the old code

@@ -1,4 +1,4 @@
-# Bug U7118: open.
+# Bug U7118: fixed.
 """WRONG answer, silent. No fault. A script defines a policy, as a class or a function, and passes it to tasks or to
 an actor. The job pauses, the policy is edited, and `upwell resume --reload` says "The job goes on, with the edits".
 The old policy goes on: - An actor that is given one `put` instance runs the edit for one call. The next call's

@@ -1,4 +1,4 @@
-# Bug U7121: open.
+# Bug U7121: fixed.
 """WRONG answer, silent. No fault. `upwell resume --reload` says "The job goes on, with the edits", and the job goes
 on without them, with no refusal and no warning. Each of these should give [0, 1, 2, 30, 40, 50], or be refused: -
 default: `LR = 1` becomes 10, and is used as `def scale(step, lr=LR)`. - jit: the body of a function under `jax.jit`

@@ -1,4 +1,4 @@
-# Bug U7126: open.
+# Bug U7126: fixed.
 """WRONG, with no fault. A script begins with `sys.path.insert(0, "src")`, and is submitted without `--working-dir`.
 The job pauses, and its user edits the script and a module in that folder. Seen: only the script's edit is sent, and
 the job goes on with the old module. If that module is all that was edited, the command says that "none of the job's

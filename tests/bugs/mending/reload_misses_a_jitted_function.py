@@ -1,4 +1,4 @@
-# Bug U7123: open.
+# Bug U7123: fixed.
 """WRONG, with no fault. A job pauses, and its user also edits a loss that has `@jax.jit`. `resume --reload` names
 that file and says that the job goes on with its edits. Seen: the actor goes on with the old loss, and nothing says
 so. A worker that had not yet called it has the new one, so one job runs both. Right: the new loss, or a refusal that

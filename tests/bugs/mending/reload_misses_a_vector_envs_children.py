@@ -1,4 +1,4 @@
-# Bug U7124: open.
+# Bug U7124: fixed.
 """WRONG, with no fault. A job pauses, and its user edits the reward of an environment that runs in an
 `AsyncVectorEnv`. `resume --reload` names that file and says that the job goes on with its edits. Seen: training goes
 on with the old reward, and nothing says so. An evaluation in a task has the new one. Right: the new reward, or a

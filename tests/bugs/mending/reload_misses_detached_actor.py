@@ -1,4 +1,4 @@
-# Bug U7122: open.
+# Bug U7122: fixed.
 """WRONG answer, silent. No fault. A job with `--pause-on-error` has a detached actor. The job pauses, a function
 that the actor calls is edited, and `upwell resume --reload` says "The job goes on, with the edits". The actor keeps
 the old code, and nothing says so. It should give [0, 1, 2, 30, 40, 50], or the reload should be refused. With

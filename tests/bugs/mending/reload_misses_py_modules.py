@@ -1,4 +1,4 @@
-# Bug U7125: open.
+# Bug U7125: fixed.
 """WRONG, with no fault. A script sends its package by `init(runtime_env={"py_modules": [lab]})`. The job pauses, and
 its user edits the reward in that package. `resume --reload` names that file and says that the job goes on with its
 edits. Seen: the script has the new reward. Every actor and task has the old one, new actors too, and nothing says

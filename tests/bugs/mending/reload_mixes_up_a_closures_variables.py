@@ -1,4 +1,4 @@
-# Bug U7120: open.
+# Bug U7120: fixed.
 """WRONG answer, silent. No fault. An actor holds a reward function that `make(bonus, scale, weight)` has returned.
 While the job is paused, `step * scale + bonus` is edited to `step * scale + weight`. After `upwell resume --reload`,
 `scale` has the value of `bonus`, and `weight` that of `scale`. So step 3 gives 3 * 1 + 10, where the old code gives

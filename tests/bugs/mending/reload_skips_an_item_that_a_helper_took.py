@@ -1,4 +1,4 @@
-# Bug U7115: open.
+# Bug U7115: fixed.
 """LOST data, in silence. No fault. A script takes a sample from its buffer by a helper of its own, and then meets a
 typo in the same statement. After `upwell resume --reload` the helper is run again, so that sample is never learnt.
 Right: it is kept, or the reload is refused, or it names the calls that it makes again. The page also says that

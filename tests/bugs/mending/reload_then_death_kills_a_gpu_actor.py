@@ -1,4 +1,4 @@
-# Bug U7113: open.
+# Bug U7113: fixed.
 """LOST actor, after one ordinary fault. A paused job is mended by a new plain function in the learner's file, which
 the learner calls. The learner has a GPU, so it is saved by pickles. Three calls later its node dies. Seen:
 `ActorDiedError: its checkpoint could not be restored: KeyError: 'clip'`. The weights are gone for good. So it is if

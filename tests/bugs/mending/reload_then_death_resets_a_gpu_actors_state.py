@@ -1,4 +1,4 @@
-# Bug U7114: open.
+# Bug U7114: fixed.
 """LOST state and a WRONG answer, after one ordinary fault. A paused job is mended by an edit that adds a list, in
 which the learner keeps its recent losses. The learner has a GPU, so it is saved by pickles. Three calls later its
 node dies. Seen: the list is empty again, with no warning. That is so for a module's global and for a class

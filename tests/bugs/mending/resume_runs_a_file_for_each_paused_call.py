@@ -1,4 +1,4 @@
-# Bug U7128: open.
+# Bug U7128: fixed.
 """TWICE, silent. No fault. Four calls of one threaded actor meet the same bug, and the job is listed as paused by
 one error. One `upwell resume --run FILE`, whose file is `self.rate /= 2`, says "It has been run". The rate is then
 1/16. It should be 1/2. With `--control` only one call has raised, and it is.

@@ -1,4 +1,4 @@
-# Bug U7135: open.
+# Bug U7135: fixed.
 """ERROR, with no fault. A Tune search is submitted with `--pause-on-error`, and one trial raises. The job pauses,
 and offers `--reload`. Seen: the trial's thread has ended, so its `train` raises "Should not have reached here. The
 TuneController should not have scheduled another `train`". That becomes the trial's error, in place of the user's

@@ -78,8 +78,8 @@ class Effects:
                 return self._may_change(init)
             if issubclass(callee, BaseException | tuple) or hasattr(callee, "__dataclass_fields__"):
                 return False
-        if inspect.isbuiltin(callee) and not isinstance(callee.__self__, ModuleType | type | None):
-            receiver = callee.__self__
+        if inspect.isbuiltin(callee):
+            receiver = _UNKNOWN if callee.__self__ is None else callee.__self__
         name = getattr(callee, "__name__", None)
         if not isinstance(name, str):
             return True

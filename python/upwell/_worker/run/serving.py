@@ -236,8 +236,12 @@ class Worker:
                     function, begin = self._tasks.begin(run, label)
                 else:
                     function = actor.begin_call(run, label)
-                    if actor.midway is not None and process.mender:
-                        function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                    if process.mender:
+                        if actor.midway is not None:
+                            args, *needed = actor.midway.arguments
+                            opened = label, returns, args, needed
+                            function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                        actor.marks.arguments = args, *needed
                     elif actor.midway is not None:
                         function, args = actor.go_on, pickle.dumps((label,))
                         opened = label, returns, args, needed
@@ -275,6 +279,7 @@ class Worker:
             function = None  # It would pass for a leak of what it has captured.
             self._tasks.end(run)
         else:
+            actor.marks.arguments = ()
             actor.end_call()
             checkpoint = self.policy.with_reply(actor, run, checkpoint)
         if self._surroundings.folders:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
+from upwell._core.serialization import forwarded, received
 from upwell._native import Capturer, ObjectRef
 from upwell._worker.checkpoint.image.pace import chosen_interval_s
 from upwell._worker.checkpoint.image.writing import COPY_COST_S_PER_BYTE, NOT_KEPT
@@ -41,6 +42,8 @@ class Midway(NamedTuple):
     frames: list[Frame]
     counts: Any = None
     """Of its prints, and of its updates of metrics."""
+    arguments: tuple[Any, ...] = ()
+    """Their payloads, if it may pause and begin again. A call that is resumed is not sent them."""
 
     def run(self, instance: Any, method: str) -> Any:
         for frame in self.frames:
@@ -54,6 +57,8 @@ class Midway(NamedTuple):
 class Marks:
     def __init__(self, pickle: Callable[[Midway], Outgoing]) -> None:
         self._pickle = pickle
+        self.arguments: tuple[Any, ...] = ()
+        """Of the running call, as `Midway` has them."""
         self._run: Run | None = None
         self._due_s = 0.0
         self._is_working = False
@@ -83,7 +88,8 @@ class Marks:
             if (cursor := capturer.cursor()) is None:  # It has yet to get past its history.
                 return
             with unrecorded():
-                state: Any = self._pickle(Midway(run.id, cursor, saved))
+                arguments = tuple(received(forwarded(it)) for it in self.arguments)
+                state: Any = self._pickle(Midway(run.id, cursor, saved, arguments=arguments))
         except Exception as error:
             self._due_s, self._is_working = time.monotonic() + _RETRY_S, False
             name = f"{type(instance).__name__}.{thread.label}"
