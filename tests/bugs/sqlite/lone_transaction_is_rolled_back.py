@@ -17,7 +17,8 @@ def work(path, pause, ledger, value, question):
     threading.Thread(target=lambda: [time.sleep(0.05) for _ in range(400)], daemon=True).start()
     sqlite3.register_converter("pickled", pickle.loads)
     db = sqlite3.connect(path, detect_types=sqlite3.PARSE_DECLTYPES)
-    db.create_function("uuid", 0, lambda: uuid.uuid4().hex)
+    db.create_function("uuid", 0, lambda: uuid.uuid4().hex, deterministic=True)  # So its results are not logged.
+    db.create_function("logged_uuid", 0, lambda: uuid.uuid4().hex)
     db.executescript("insert into runs values (1)")
     db.executemany("insert into items values (?, '')", [[pickle.dumps(value)]] * 10)
     db.execute(question).fetchall()
@@ -45,6 +46,7 @@ def main():
         ("object with no __eq__", object(), "select item from items"),
         ("total_changes", 0, "select total_changes()", 0),
         ("own function", 0, "update items set name = uuid() returning name", 0),
+        ("logged function", 0, "update items set name = logged_uuid() returning name"),
         ("array", np.zeros(3), "select item from items"),
     ]
     return any([trial(*case) for case in cases])

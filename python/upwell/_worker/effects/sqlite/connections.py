@@ -4,14 +4,17 @@ from __future__ import annotations
 
 import _sqlite3
 import functools
+import os
 import random
 import sys
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
+from urllib.parse import quote, urlsplit
 
 from upwell._core.recording import Exemption, exempted
 from upwell._worker.effects.sqlite import sqlite_functions
+from upwell._worker.effects.sqlite.callbacks import Callbacks
 from upwell._worker.patching import sites
 from upwell._worker.replay import outside
 
@@ -46,7 +49,11 @@ class Dice:
     """For the next statement, if that is being run again."""
     logged_times_ns: Iterator[int] = iter(())
 
+    def __init__(self) -> None:
+        self.callbacks = Callbacks()
+
     def begin_statement(self) -> None:
+        self.callbacks.begin_statement()
         self.generator, self.seed, self.logged_seed = None, self.logged_seed, 0
         self._past_times_ns, self.logged_times_ns = self.logged_times_ns, iter(())
         self.times_ns: list[int] = []
@@ -124,17 +131,6 @@ class Connection(_sqlite3.Connection):
         asker = outside.asker()
         target.restore_from(asker and asker[0], back_up) if hasattr(target, "restore_from") else back_up()
 
-    def watch_callback(self, argument: Any) -> Any:
-        """A replay skips the statements on a file, and so whatever their callbacks do to the program's state."""
-        if not (callable(argument) and (session := getattr(self, "_upwell_session", None))):
-            return argument
-
-        def call(*args: Any) -> Any:
-            session.has_called_back = True
-            return argument(*args)
-
-        return call
-
     def go_live(self, method: str) -> None:
         """That is no statement, and needs the real connection to be as the code believes."""
 
@@ -143,15 +139,20 @@ def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
         if name in _DIRECT:
             self.go_live(name)
-        watch: Callable[[Any], Any] = (lambda it: it) if keywords.get("deterministic") else self.watch_callback
-        given = [watch(it) for it in args], {key: watch(it) for key, it in keywords.items()}
+        key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int, bool))
+
+        def watch(argument: Any) -> Any:
+            if not (callable(argument) and hasattr(self, "_upwell_session")) or keywords.get("deterministic"):
+                return argument
+            return self._upwell_setup.dice.callbacks.watch(argument, key if name == "create_function" else None)
+
+        given = list(map(watch, args)), {keyword: watch(it) for keyword, it in keywords.items()}
         real = getattr(_sqlite3.Connection, name)
         result = sites.call_from(sys._getframe().f_back, real, self, *given[0], **given[1])
         if name in _UNREPEATABLE:
             self._upwell_setup.obstacle = name
         if name in (*_REPEATABLE, *RENEWABLE):  # One that is made again replaces the last.
             calls = self._upwell_setup.calls if name in _REPEATABLE else self._upwell_setup.hooks
-            key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int, bool))
             calls.pop(key, None)
             calls[key] = name, args, keywords
         return result
@@ -166,6 +167,12 @@ for _name in {*_REPEATABLE, *_UNREPEATABLE, *RENEWABLE, *_DIRECT}:
 
 def options_of(args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any]:
     return dict(zip(_OPTIONS, args, strict=False), **keywords)
+
+
+def name_for(path: str, database: Any, options: dict[str, Any]) -> str:
+    """Opens that file in the way that `database` asks for."""
+    uri = urlsplit(os.fsdecode(database))
+    return f"file:{quote(os.fsencode(path))}?{uri.query}" if options.get("uri") and uri.scheme == "file" else path
 
 
 def open_first(connection: Connection, database: Any, options: dict[str, Any]) -> None:

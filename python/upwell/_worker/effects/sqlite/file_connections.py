@@ -15,10 +15,10 @@ from typing import Any
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
 from upwell._core.process import process, thread
-from upwell._core.recording import Exemption, exempted, recall, record, site_of, unrecorded
+from upwell._core.recording import Exemption, exempted, recall, record, replayed, site_of, unrecorded
 from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
-from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
+from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement, place_of
 from upwell._worker.patching import sites
 from upwell._worker.replay import disks, lost_folders, made, notices, open_transactions, outside, owned
 
@@ -161,20 +161,22 @@ def _file_of(database: Any, options: dict[str, Any]) -> str | None:
 
 def _open_file(connection: Connection, asker: Any, database: Any, path: str, options: dict[str, Any]) -> None:
     def connect(database: Any, place: str | None = None) -> disks.Disk:
-        place = place or owned.find(path)
+        place = place or place_of(path, real_path)
         if database != ":memory:" and place != path:
-            database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
+            database = connections.name_for(place, database, options)
         with Borrowing(), open_databases.barrier:
             connections.open_first(connection, database, options)
-            connection._upwell_session = Session(path, is_gone=database == ":memory:")
+            connection._upwell_session = Session(path, real_path, is_gone=database == ":memory:")
             open_databases.add(connection)
         return connection._upwell_session.disk
 
     made.note_changes(path + it for it in ("", *open_databases.SUFFIXES))
+    real_path = unrecorded()(os.path.realpath)(path)
     if not asker:
         connect(database)
         return
-    was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
+    real_path = replayed(site_of("links to a database", path), lambda: real_path)
+    was_there, request = disks.exists(place_of(path, real_path)), outside.Request(sites.at(asker[0], "database", path))
     if not request.is_logged:
         request.carry_out(lambda: connect(database))
         if not was_there or _is_empty(path):
@@ -325,7 +327,7 @@ class Connection(connections.Connection):
         self._upwell_session.end_queries()
 
         def open_again() -> None:
-            uri = f"file:{quote(os.fsencode(owned.find(self._upwell_session.path)))}?{self._uri_options()}"
+            uri = f"file:{quote(os.fsencode(self._upwell_session.files()[0]))}?{self._uri_options()}"
 
             def connect() -> Connection:
                 Connection.__init__(self, uri, **options)

@@ -33,6 +33,7 @@ from upwell._worker.effects.sqlite import (
     temporary_tables,
     vacuums,
 )
+from upwell._worker.effects.sqlite.callbacks import Call, Callbacks
 from upwell._worker.effects.sqlite.commits import Intent, Witness
 from upwell._worker.effects.sqlite.open_databases import Use
 from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query
@@ -133,6 +134,8 @@ class Outcome(NamedTuple):
     transaction_id: bytes = b""
     """Of the one that it has left open."""
     copy: vacuums.Copy | None = None
+    calls: Sequence[Call] = ()
+    """Of the user's functions."""
 
 
 _Found = tuple[Outcome | Request, int]
@@ -143,6 +146,13 @@ def _would_show_twice(text: str) -> bool:
     if Statement("execute", text).verb not in ("insert", "update", "with"):
         return False
     return bool(_INSERT.search(text) or _INCREMENT.search(_BESIDE_NAMES.sub(" ", text)))
+
+
+@unrecorded()
+def place_of(path: str, real_path: str) -> str:
+    """Of a database whose path led to that one as it was opened. A link on the way may have moved on since."""
+    has_moved_on = real_path not in (path, os.path.realpath(path)) and os.path.exists(real_path)
+    return owned.find(real_path if has_moved_on else path)
 
 
 class Failure:
@@ -176,14 +186,12 @@ class _CoveredRequest:
 class Session:
     """Of one connection."""
 
-    def __init__(self, path: str, *, is_gone: bool) -> None:
-        self.path, self.disk = path, disks.disk_of(path)
+    def __init__(self, path: str, real_path: str, *, is_gone: bool) -> None:
+        self.path, self.disk, self._real_path = path, disks.disk_of(path), real_path
         self.address = sqlite_functions.last_opened()
         """Of the connection, while that is open."""
         self.has_shown_row = False
         """The code has asked for a `lastrowid` in the open transaction."""
-        self.has_called_back = False
-        """Into the user's code, since the last transaction ended."""
         self.held: list[tuple[Statement, Outcome]] = []
         self._held_at: conflicts.Place = None
         """Where the first of those was found."""
@@ -232,7 +240,7 @@ class Session:
 
     def files(self) -> list[str]:
         with unrecorded():
-            return [os.path.realpath(owned.find(self.path)), *self._private.attached]
+            return [os.path.realpath(place_of(self.path, self._real_path)), *self._private.attached]
 
     def renew(self, connection: Any) -> None:
         """That has just been opened again, so it is where a replay's would be."""
@@ -338,21 +346,18 @@ class Session:
         has_committed = self._has_written and not outcome.in_transaction
         if has_committed and (outcome.error or not found.was_begun):
             commits.sync(self.files())
-        self._note_callbacks(outcome.in_transaction)
+        has_called_back = not outcome.in_transaction and _callbacks_of(connection).end_transaction()
         found.end(outcome._replace(checksum=checksum, transaction_id=self._id_if(connection, outcome.in_transaction)))
         # Or else a process that went on from the reserve would be in doubt of this commit.
-        if frame and has_committed and (not found.was_begun or outside.is_output_snapshot_in_reserve):
+        if (
+            frame
+            and has_committed
+            and (not found.was_begun or outside.is_output_snapshot_in_reserve or has_called_back)
+        ):
             outside.save()
         if isinstance(found.intent, Intent):
             commits.end(self.files()[0], found.intent)
         return outcome, cursor
-
-    def _note_callbacks(self, in_transaction: bool) -> None:
-        """The process is saved with the outcome. An open transaction is run again by a recovery, callbacks and all."""
-        if self.has_called_back and not in_transaction:
-            self.has_called_back = False
-            Nondeterminism.note()
-            Nondeterminism.take_for_draw()
 
     def _compare_commit(self, statement: Statement, checksum: int, commits_itself: bool) -> None:
         """What this connection commits may rest on the rows of another's open transaction."""
@@ -616,6 +621,7 @@ class Session:
             changes, is_open = connection.total_changes - before, connection.in_transaction
             ended = outcome._replace(rowcount=count, changes=changes, in_transaction=is_open)
             ended = ended._replace(transaction_id=self._id_if(connection, is_open))
+            ended = ended._replace(calls=tuple(dice.callbacks.calls))
             found.end(ended._replace(drawn=drawn, seed=dice.seed, times_ns=tuple(dice.times_ns)))
 
         self._batches[owner] = log
@@ -707,7 +713,7 @@ class Session:
             dice.begin_statement()
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
-        earlier_readings = len(dice.times_ns)
+        earlier_readings, earlier_calls = len(dice.times_ns), len(dice.callbacks.calls)
         self._begin_counts(connection)
         try:
             if method == "backup":
@@ -733,6 +739,7 @@ class Session:
         )  # `autocommit=False` begins the next at once.
         state = is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
         outcome = Outcome(*outcome[:6], *state, seed=dice.seed, times_ns=tuple(dice.times_ns[earlier_readings:]))
+        outcome = outcome._replace(calls=tuple(dice.callbacks.calls[earlier_calls:]))
         self.transaction.add(statement, outcome)
         if (
             self.has_had_blob
@@ -758,6 +765,7 @@ class Session:
         """`count` rows have been given, of which `last` was the last."""
         found, checksum = self._find(frame, query.text, count, parameters=query.parameters) if frame else (None, 0)
         if isinstance(found, Outcome):
+            _call_back_again(connection, found)
             return found, None
         if cursor not in self._queries:
             with self.use, native_reads.unseen():
@@ -767,13 +775,16 @@ class Session:
                 self._queries.add(cursor := _sqlite3.Cursor(connection).execute(query.text, query.parameters))
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
                     outside.report_change(f"a long query's result in {self.path}")
-            outcome = Outcome(*_batch_of(cursor), checksum=checksum)
-        self._note_callbacks(connection.in_transaction)
+            (callbacks := _callbacks_of(connection)).begin_statement()
+            outcome = Outcome(*_batch_of(cursor), checksum=checksum)._replace(calls=tuple(callbacks.calls))
+        if not connection.in_transaction:
+            callbacks.end_transaction()
         if found:
             found.end(outcome._replace(transaction_id=self._id_if(connection, connection.in_transaction)))
         return outcome, cursor
 
     def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
+        _call_back_again(connection, outcome)
         if outcome.copy:
             self._skip_copy(connection, statement, outcome.copy, outcome.disk)
             return
@@ -914,6 +925,17 @@ def _give_inputs(connection: Any, past: Outcome) -> None:
     """To the next statement."""
     dice = connection._upwell_setup.dice
     dice.logged_seed, dice.logged_times_ns = past.seed, iter(past.times_ns)
+    dice.callbacks.give(past.calls)
+
+
+def _callbacks_of(connection: Any) -> Callbacks:
+    return connection._upwell_setup.dice.callbacks  # type: ignore[no-any-return]
+
+
+def _call_back_again(connection: Any, past: Outcome) -> None:
+    if past.calls:
+        with unrecorded():
+            _callbacks_of(connection).make_again(past.calls)
 
 
 def _roll_back(connection: Any) -> None:
