@@ -18,6 +18,7 @@ from upwell._core.objects import get
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
 from upwell._native import ObjectRef, Session, TaskContext, memory_file
+from upwell._worker.replay.identities import FileIdentity
 
 T = TypeVar("T")
 
@@ -42,19 +43,28 @@ class Contents(NamedTuple):
     size_bytes: int
     digest: bytes
     copy: bytes | ObjectRef[bytes] | None
+    identity: FileIdentity | None = None
+    """Formats up to 38 have only the inode."""
+
+    def is_of(self, descriptor: int, path: str) -> bool:
+        if not self.identity:
+            return os.fstat(descriptor).st_ino == self.inode
+        return self.identity.holds_near(path) and self.identity.is_of(descriptor)
 
 
 _known: dict[tuple[int, int], tuple[int, float, Contents]] = {}
 """By device and inode, with the time of the file's last change and that of the copy."""
 
 
-def of(descriptor: int) -> Contents:
+def of(descriptor: int, path: str) -> Contents:
     status = os.fstat(descriptor)
     key, size_bytes = (status.st_dev, status.st_ino), status.st_size
     changed_ns, copied_s, known = _known.get(key, (None, 0.0, None))
     if known and (changed_ns, known.size_bytes) == (status.st_ctime_ns, size_bytes):
         return known
-    contents = Contents(status.st_ino, size_bytes, _digest(descriptor, size_bytes), None)
+    contents = Contents(
+        status.st_ino, size_bytes, _digest(descriptor, size_bytes), None, FileIdentity.of(descriptor, path)
+    )
     if known and time.monotonic() - copied_s < size_bytes / _RECOPIED_BYTES_PER_S:
         return contents
     if size_bytes <= _MAX_COPIED_BYTES:
@@ -122,7 +132,7 @@ def reopen(path: str, contents: Contents, flags: int) -> int:
             raise
     else:
         # The actor would have seen a change to its own file, had it lived.
-        if os.fstat(descriptor).st_ino == contents.inode or _digest(descriptor, contents.size_bytes) == contents.digest:
+        if contents.is_of(descriptor, path) or _digest(descriptor, contents.size_bytes) == contents.digest:
             return descriptor
         os.close(descriptor)
     if contents.copy is None:

@@ -21,6 +21,7 @@ from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.pickle import (
     ambient,
     caches,
+    descriptor_state,
     instances,
     library_settings,
     origins,
@@ -177,7 +178,12 @@ class Checkpointer:
             trust.try_round_trip(pickler.unsure, self._copy, (), "object of a class that pickles itself")
 
         met_sets = [it for it in spotted if type(it) in (set, frozenset) and not self._path_of(it)] + pickler.sets
-        findings = sets.layouts_of(met_sets), pickler.outside, _lasting_ids(pickler)
+        findings = (
+            sets.layouts_of(met_sets),
+            pickler.outside,
+            _lasting_ids(pickler),
+            descriptor_state.save(pickler.outside),
+        )
         tag, pieces, buffers, refs = self._finish(pickler, findings)
         self.size_bytes = _size_bytes(*pieces, *buffers)
         self._met = met_sets, pickler.outside
@@ -332,6 +338,8 @@ class Checkpointer:
         self._library_tables.watch()
         self._library_tables.restore(others[1] if others[1:] else {})
         self._library_globals.start_afresh()
+        if rest[1:]:  # Formats before 39 have none.
+            descriptor_state.restore(rest[1])
         self._met = [each for each, _, _ in layouts], outside
         self.size_bytes = _size_bytes(stream, *buffers)
         return state

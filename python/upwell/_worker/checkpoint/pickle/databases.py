@@ -9,9 +9,7 @@ import os
 import pickle
 import sys
 import weakref
-from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import urlsplit
 
 from upwell._worker.replay import owned
 
@@ -62,7 +60,7 @@ def reduce_connection(connection: Any) -> tuple[Any, ...]:
     (_, _, path), *others = _ask(connection, "pragma database_list")
     if any(name != "temp" or _ask(connection, "select 1 from temp.sqlite_master") for _, name, _ in others):
         raise _refuse("has temporary tables or attached databases")
-    image = None
+    image, path = None, _file_named(path, setup)
     if not path and (setup.options.get("uri") or not hasattr(connection, "serialize")):
         raise _refuse("has no file, and can be saved only as ':memory:', from Python 3.11")
     if not path and _ask(connection, "pragma page_count") != [(0,)]:
@@ -76,15 +74,20 @@ def reduce_connection(connection: Any) -> tuple[Any, ...]:
     return _connect, (setup.database, setup.options, contents), state, None, None, _set_up
 
 
+def _file_named(name: str, setup: Any) -> str:
+    """A database in memory has a name too, if it was deserialized or is of `vfs=memdb`."""
+    is_in_memory = setup.options.get("uri") and "vfs=memdb" in os.fsdecode(setup.database)
+    return name if os.path.isabs(name) and not is_in_memory else ""
+
+
 def _connect(database: Any, options: dict[str, Any], contents: _Contents) -> Any:
+    from upwell._worker.effects.sqlite import connections
+
     sqlite3 = importlib.import_module("sqlite3")
     contents = contents._replace(path=contents.path and owned.find(contents.path))
     if contents.path and not os.path.isfile(contents.path):  # SQLite would begin an empty one.
         raise pickle.UnpicklingError(f"the database {contents.path} is not on this machine: use a shared folder")
-    if options.get("uri") and (uri := urlsplit(os.fsdecode(database))).scheme == "file":
-        database = f"{Path(contents.path).as_uri()}?{uri.query}"
-    else:
-        database = contents.path or database
+    database = connections.name_for(contents.path, database, options) if contents.path else ":memory:"
     connection = sqlite3.connect(database, **options)
     if contents.image:
         with contextlib.closing(sqlite3.Connection(":memory:")) as source:
@@ -159,7 +162,7 @@ def _cursor(connection: Any, last: dict[str, Any], is_open: bool, row_factory: A
 
 def is_on_file(opened: Any) -> bool:
     setup = getattr(opened, "_upwell_setup", None)
-    return bool(setup and not setup.is_closed and _ask(opened, "pragma database_list")[0][2])
+    return bool(setup and not setup.is_closed and _file_named(_ask(opened, "pragma database_list")[0][2], setup))
 
 
 class Watch:

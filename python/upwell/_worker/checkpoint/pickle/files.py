@@ -6,10 +6,12 @@ What has been written to one is synced first, since the calls that wrote it will
 from __future__ import annotations
 
 import codecs
+import collections
 import contextlib
 import fcntl
 import gc
 import io
+import itertools
 import mmap
 import os
 import pickle
@@ -20,8 +22,8 @@ import weakref
 from typing import Any, NamedTuple, NoReturn
 
 from upwell._core import procfs
-from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, address_of, digest
+from upwell._worker.checkpoint.pickle import unnamed_files
 from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
 from upwell._worker.effects.files import buffers, handles, maps, opening
 from upwell._worker.effects.processes import segments
@@ -31,6 +33,7 @@ BINARY = io.FileIO, io.BufferedReader, io.BufferedWriter, io.BufferedRandom
 _MAX_COMPARED_BYTES = 32 << 20
 """Of a map. It is read through for every reply, which at this size takes milliseconds."""
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_SYNC
+_NEWLINES = "", "\n", "\r", "\r\n"
 _DIALECT = (
     "delimiter",
     "doublequote",
@@ -58,12 +61,11 @@ def reduce_binary(file: Any, *, keeps_number: bool = False) -> tuple[Any, ...]:
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:
         raise pickle.PicklingError(f"it has {path} open, which is not a file")
     if status.st_nlink == 0:  # A temporary file, which ends with this process.
-        with open(link, "rb") as whole:
-            return _temporary, (whole.read(), file.mode, flags, file.tell(), *number)
+        return unnamed_files.reopen, (unnamed_files.behind(descriptor), file.mode, flags, file.tell(), *number)
     is_read = stat.S_ISREG(status.st_mode) and not file.writable()
     if stat.S_ISREG(status.st_mode) and file.writable():
         os.fdatasync(descriptor)
-    read = contents.of(descriptor) if is_read else None
+    read = contents.of(descriptor, path) if is_read else None
     return _reopen_recorded, (saved, path, file.name, file.mode, flags, file.tell(), status.st_size, read, *number)
 
 
@@ -132,12 +134,9 @@ shortened: list[str] = []
 
 
 def _temporary(data: bytes, mode: str, flags: int, position: int, number: int | None = None) -> io.FileIO:
-    with tempfile.TemporaryFile() as draft:
-        draft.write(data)
-        draft.flush()
-        file = io.FileIO(move_back(os.open(procfs.link_to(draft.fileno()), flags), number), mode)
-    file.seek(position)
-    return file
+    """For formats up to 38."""
+    with unnamed_files.copy_of(data, False) as copy:
+        return unnamed_files.reopen(copy, mode, flags, position, number)
 
 
 def _closed(name: Any, mode: str) -> Any:
@@ -159,10 +158,24 @@ def reduce_text(file: Any) -> tuple[Any, ...]:
         raise pickle.PicklingError(f"it has text open in a {type(file.buffer).__name__}")
     position = _position_in(file) if file.readable() else None
     file.flush()
-    # Its own `newline` is not shown. It is the only string of that kind that the file refers to.
-    newline = next((it for it in gc.get_referents(file) if type(it) is str and it in ("", "\n", "\r", "\r\n")), None)
+    newline = _newline_of(file, position)
     options = file.encoding, file.errors, newline, file.line_buffering, file.write_through
     return _text, (file.buffer, options, position), dict(vars(file)), None, None, _set_attributes
+
+
+def _newline_of(file: Any, position: int | None) -> str | None:
+    """It is not shown, but follows the encoding among the strings that the file refers to. Its decoded text is next."""
+
+    def strings() -> list[str]:
+        return [it for it in gc.get_referents(file) if type(it) is str][1:-1]
+
+    found = strings()
+    if position is not None and len(found) == 1 and found[0] in _NEWLINES:
+        _leave_copy(getattr(file.buffer, "raw", None))
+        file.seek(0)  # That drops the text.
+        found = strings()
+        file.seek(position)
+    return found[0] if found and found[0] in _NEWLINES else None
 
 
 def _position_in(file: Any) -> int:
@@ -175,9 +188,11 @@ def _position_in(file: Any) -> int:
     if not is_utf8 or not last.isascii() or last == b"\r":  # Half a character may be waiting in the decoder.
         raise pickle.PicklingError(f"it is not known how far next() has read {file.name}: use readline()")
     _leave_copy(getattr(file.buffer, "raw", None))
-    file.buffer.seek(0, os.SEEK_END)
-    with unrecorded():
+    file.buffer.read = bytes  # Another process may be appending, so the file's end is no place to stop it.
+    try:
         ahead = file.read().encode()
+    finally:
+        del file.buffer.read
     data = os.pread(file.fileno(), min(end, 2 * len(ahead)), max(0, end - 2 * len(ahead)))
     file.seek(position := end - _length_before_translation(ahead, data))
     file.flush()  # It counts again.
@@ -208,13 +223,28 @@ def _set_attributes(file: Any, attributes: dict[str, Any]) -> None:
 def reduce_csv(table: Any) -> tuple[Any, ...]:
     """A reader refers to its lines, and a writer to its file's `write`."""
     (source,) = [it for it in gc.get_referents(table) if it is not table.dialect and type(it) not in (type, list)]
-    return _csv, (hasattr(table, "writerow"), source, {name: getattr(table.dialect, name) for name in _DIALECT})
+    dialect = {name: getattr(table.dialect, name) for name in _DIALECT}
+    source = source.lines if type(source) is _AfterEmptyLines else source
+    return _csv, (hasattr(table, "writerow"), source, dialect, getattr(table, "line_num", 0))
 
 
-def _csv(is_writer: bool, source: Any, dialect: dict[str, Any]) -> Any:
+class _AfterEmptyLines(map):  # type: ignore[type-arg]
+    """Unlike a chain, it goes on if the file grows after its end."""
+
+    lines: Any
+
+
+def _csv(is_writer: bool, source: Any, dialect: dict[str, Any], line_count: int = 0) -> Any:
     import csv
 
-    return csv.writer(types.SimpleNamespace(write=source), **dialect) if is_writer else csv.reader(source, **dialect)
+    if is_writer:
+        return csv.writer(types.SimpleNamespace(write=source), **dialect)
+    # Only reading can set its `line_num`.
+    sources = itertools.chain(itertools.repeat(itertools.repeat("\n"), line_count), itertools.repeat(source))
+    (lines := _AfterEmptyLines(next, sources)).lines = source
+    reader = csv.reader(lines, **dialect)
+    collections.deque(itertools.islice(reader, line_count), 0)
+    return reader
 
 
 class Mapping(NamedTuple):
@@ -259,11 +289,13 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     if memory.closed:
         return _closed_map, ()
     mapping = mapping_of(memory)
+    if mapping.path is None and mapping.is_shared and (unnamed := unnamed_files.mapped_as(mapping.identity)):
+        return unnamed_files.remap, (unnamed, mapping.offset, len(memory), mapping.is_writable, memory.tell())
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
     if not mapping.is_writable:
         with io.FileIO(mapping.path) as file:
-            return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno()))
+            return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno(), mapping.path))
     memory.flush()
     if not segments.is_segment(mapping.path):  # A copy of another's would part the two in silence.
         owned.note_map(mapping.path)
