@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import io
+import itertools
 import os
 import re
 from collections.abc import Iterator
@@ -13,6 +14,8 @@ from typing import NamedTuple
 from upwell._native import read_without_yielding
 
 _ESCAPE = re.compile(rb"\\([0-7]{3})")
+
+_LISTENING = b"0A"
 
 
 class Stat(NamedTuple):
@@ -82,6 +85,22 @@ def descriptors(process: int | str = "self") -> list[int]:
 
 def link_to(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
+
+
+def listening_ports() -> frozenset[int]:
+    """Of TCP, in this process's network."""
+    ports = set()
+    for table in "net/tcp", "net/tcp6":
+        with contextlib.suppress(FileNotFoundError), io.BufferedReader(io.FileIO(f"/proc/self/{table}")) as lines:
+            rows = map(bytes.split, itertools.islice(lines, 1, None))
+            listeners = itertools.takewhile(lambda it: it[3] == _LISTENING, rows)  # They come first.
+            ports |= {int(row[1].rpartition(b":")[2], 16) for row in listeners}
+    return frozenset(ports)
+
+
+def own_addresses() -> set[str]:
+    """Of IPv4, in this process's network."""
+    return {it.decode() for it in re.findall(rb"-- ([\d.]+)\n\s+/32 host LOCAL", read("net/fib_trie"))}
 
 
 def open_paths() -> set[str]:

@@ -168,15 +168,15 @@ class Loop(asyncio.SelectorEventLoop):
             if frame.f_code is Acting._resume.__code__ and (frames := users_frames(top)):
                 return locals_of(frame)["self"].halt_if_suspected(frames[0])  # type: ignore[no-any-return]
 
-    def records(self, host: str) -> bool:
+    def records(self, host: str, port: int | None = None) -> bool:
         """Whether a connection to it is recorded."""
         if not self.logical_thread.turns.is_recorded or not Recorder.is_recording():
             return False
-        return not self._as_before(conversations.may_die_too(host))
+        return not self._as_before(conversations.may_die_too(host, port))
 
     async def create_connection(self, protocol_factory: Any, host: Any = None, port: Any = None, **options: Any) -> Any:
         sock = options.get("sock")
-        if not isinstance(sock, relay.Unconnected) and (sock or not self.records(str(host))):
+        if not isinstance(sock, relay.Unconnected) and (sock or not self.records(str(host), port)):
             return await super().create_connection(protocol_factory, host, port, **options)
 
         async def dial(wire: Any) -> Any:

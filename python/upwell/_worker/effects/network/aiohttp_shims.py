@@ -58,7 +58,7 @@ def adapt(aiohttp: Any) -> None:
     async def connect(self: Any, req: Any, *args: Any, **keywords: Any) -> Any:
         if not input_streams.has_own_loop():
             return mark_request(await real(self, req, *args, **keywords), req)
-        if not (asker := outside.asker()) or not is_logged(req.url.host, req.headers):
+        if not (asker := outside.asker()) or not is_logged(req.url, req.headers):
             return await real(self, req, *args, **keywords)
         body = getattr(req.body, "_value", req.body)
         headers, checksum = list(req.headers.items()), zlib.crc32(body if isinstance(body, bytes) else b"")
@@ -115,7 +115,7 @@ def defer_connecting(module: Any) -> None:
     async def start_connection(addr_infos: Any, **options: Any) -> Any:
         loop: Any = asyncio.get_running_loop()
         is_aiohttps = sys._getframe(1).f_globals.get("__name__") == "aiohttp.connector"
-        if not is_aiohttps or input_streams.has_own_loop() or not loop.records(addr_infos[0][4][0]):
+        if not is_aiohttps or input_streams.has_own_loop() or not loop.records(*addr_infos[0][4][:2]):
             return await real(addr_infos, **options)
         return relay.Unconnected(lambda: real(addr_infos, **options | {"loop": relay.loop()}))
 

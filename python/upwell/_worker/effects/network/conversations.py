@@ -30,7 +30,7 @@ from upwell._core.recording import exempted, recall, record, site_of, with_exemp
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._worker.effects.network import datagrams, drawn_sends, responses
 from upwell._worker.patching import sites
-from upwell._worker.replay import entropy, input_streams, open_transactions, outside, own_addresses, repeats
+from upwell._worker.replay import children, entropy, input_streams, open_transactions, outside, own_addresses, repeats
 from upwell._worker.replay.outside import Request
 from upwell._worker.replay.spawning import here
 
@@ -47,7 +47,6 @@ _raw = _socket.socket
 
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
-_listeners: weakref.WeakSet[Any] = weakref.WeakSet()
 _unfollowed: weakref.WeakSet[Any] = weakref.WeakSet()
 _asked = threading.local()
 """The sockets whose numbers a wait is asking for."""
@@ -403,7 +402,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
         _open[id(sock)] = replay = _Replay(address, *request.outcome())
         replay.site = site
         return None
-    if may_die_too(str(host)):
+    if may_die_too(str(host), address[1] if isinstance(address, tuple) else None):
         return _raw.connect(sock, address)
     if past and not recall(site ^ _WAS_SILENT):
         repeats.allow(f"a connection to {repeats.name_of(address)}")
@@ -468,10 +467,14 @@ def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None
     _raw.connect(sock, address)
 
 
-def may_die_too(host: str) -> bool:
+def may_die_too(host: str, port: int | None = None) -> bool:
     """Whether the other end may be this process, or its child. That is started again, and must be sent the same."""
-    is_server = any(_raw.fileno(it) >= 0 for it in list(_listeners))
-    return is_server or (_forker is not None and _forker == datagrams.work_item_name()) or responses.may_be_helper(host)
+    is_server = children.listens_at()
+    return (
+        is_server
+        or (_forker is not None and _forker == datagrams.work_item_name())
+        or responses.may_be_helper(host, port)
+    )
 
 
 def _new_site() -> int:
@@ -607,7 +610,7 @@ def follow(cls: Any) -> None:
     def listen(self: Any, *args: Any) -> None:
         if _open and (outer := _held_by_client(sys._getframe(1), self)):
             of(outer, is_followed=False)  # No server would call back in a replay.
-        _listeners.add(self)
+        children.listeners.add(self)
         _raw.listen(self, *args)
 
     methods = {"sendmsg": sendmsg, "recv": recv, "recv_into": recv_into, "listen": listen}

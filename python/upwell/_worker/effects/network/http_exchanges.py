@@ -214,9 +214,9 @@ def await_unrecorded(awaitable: Any) -> Generator[Any, Any, Any]:
             resume, value = steps.throw, error
 
 
-def is_logged(host: str, headers: Any) -> bool:
+def is_logged(url: Any, headers: Any) -> bool:
     """A child of this process is started again, and must be sent the same."""
-    return "Upgrade" not in headers and not responses.may_be_helper(host)
+    return "Upgrade" not in headers and not responses.may_be_helper(url.host, url.port)
 
 
 def is_on_actors_loop() -> bool:

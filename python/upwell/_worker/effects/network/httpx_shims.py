@@ -57,7 +57,7 @@ def adapt(httpx: Any) -> None:
         return live
 
     def handle(self: Any, request: Any) -> Any:
-        if not (asker := outside.asker()) or not is_logged(request.url.host, request.headers):
+        if not (asker := outside.asker()) or not is_logged(request.url, request.headers):
             return real(self, request)
         (upload := Upload(request.stream)).read_ahead()
         ask = upload.has_ended and functools.partial(real, self, request)
@@ -80,7 +80,7 @@ def adapt(httpx: Any) -> None:
                     response.stream = httpx.ByteStream(b"".join([piece async for piece in pieces]))
             return response
 
-        asker = outside.asker() if is_logged(request.url.host, request.headers) else None
+        asker = outside.asker() if is_logged(request.url, request.headers) else None
         if not asker and not is_on_actors_loop():
             return await real_async(self, request)
         await (upload := Upload(request.stream)).read_ahead_async()

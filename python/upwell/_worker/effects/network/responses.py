@@ -18,8 +18,9 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, TypeVar
 
+from upwell._core import procfs
 from upwell._core.process import process
-from upwell._core.recording import site_of, unrecorded
+from upwell._core.recording import exempted, site_of, told, unrecorded
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -36,6 +37,8 @@ MAX_BODY_BYTES = 64 << 20
 """A replay that wants more than this of one response asks for it again."""
 _HELPER_START_S, _RETRY_S = 120.0, 0.05
 _THIS_MACHINE = "localhost", "::1", "0.0.0.0"
+_OWN_NAMES = "address", "gethostname", "getfqdn", "node"
+"""What a replay has been told of the machine that it first ran on."""
 
 
 def install() -> None:
@@ -43,8 +46,21 @@ def install() -> None:
     when_imported("urllib3.connectionpool", _adapt_pools)
 
 
-def may_be_helper(host: str) -> bool:
-    return children.has_helpers() and (host in _THIS_MACHINE or host.startswith("127.") or host == socket.gethostname())
+def may_be_helper(host: str, port: int | None = None) -> bool:
+    """Whether the server there may be a child of this process, or one of its own threads."""
+    return (children.has_helpers(port) or children.listens_at(port)) and _is_this_machine(host)
+
+
+def _is_this_machine(host: str) -> bool:
+    if host in _THIS_MACHINE or host.startswith("127.") or host == socket.gethostname():
+        return True
+    return any((kind, host) in told for kind in _OWN_NAMES) or host in _own_addresses()
+
+
+@exempted
+@unrecorded()
+def _own_addresses() -> set[str]:
+    return procfs.own_addresses()
 
 
 class _NoSocket:
@@ -154,7 +170,7 @@ def _adapt(client: Any) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
         exchange.has_begun = True
         exchange.site = site_of(exchange.site, exchange.method in SAFE_METHODS and zlib.crc32(head))
-        exchange.is_for_helper = may_be_helper(self.host)
+        exchange.is_for_helper = may_be_helper(self.host, self.port)
         is_watched = exchange.method not in SAFE_METHODS and not exchange.is_for_helper
         was_begun = is_watched and repeats.was_begun(exchange.site)
         exchange.doubt = exchange.change if was_begun else None

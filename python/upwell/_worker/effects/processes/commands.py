@@ -14,6 +14,7 @@ import itertools
 import os
 import re
 import signal
+import stat
 import sys
 import time
 import weakref
@@ -22,9 +23,10 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import process
-from upwell._core.recording import exempted, recall, record, site_of, unrecorded
-from upwell._native import ChildChanges, Recorder
+from upwell._core.recording import exempted, recall, record, replayed, site_of, unrecorded
+from upwell._native import ChildChanges, Nondeterminism, Recorder
 from upwell._worker.effects.files import copies, handles, maps
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes import child_changes, cluster_children, wandb_runs
@@ -180,17 +182,18 @@ class _Watch:
         self._before: dict[str, Any] = {}
         self._positions: dict[str, int] = {}
         self._command = child_changes.Command()
+        self._has_channel = _is_handed_channel(options)
         self._scripts_positions: list[int] = []
 
     def _files(self) -> Iterator[tuple[str, int]]:
         for stream in "stdin", "stdout", "stderr":
-            with contextlib.suppress(OSError, ValueError, TypeError):
+            with contextlib.suppress(OSError, ValueError, AttributeError):
                 file: Any = self._options.get(stream)
-                if isinstance(file, _Pipe):
-                    continue
-                raw = getattr(buffered := getattr(file, "buffer", file), "raw", buffered)
-                descriptor = raw if isinstance(raw, int) else handles.real_fileno(raw)
-                if descriptor > 2 and handles.is_regular(descriptor):
+                if (
+                    not isinstance(file, _Pipe)
+                    and (descriptor := _descriptor_of(file)) > 2
+                    and handles.is_regular(descriptor)
+                ):
                     yield stream, descriptor
 
     def begin(self) -> contextlib.AbstractContextManager[None]:
@@ -215,6 +218,10 @@ class _Watch:
             owned.note_all(path)
 
     def end(self) -> _Trace:
+        if self._has_channel or _may_have_reached_own_server():
+            # A replay skips it, and what it has sent would then be missing. So the process is saved with its outcome.
+            Nondeterminism.note()
+            Nondeterminism.take_for_draw()
         # What it has both made and removed was only scratch.
         touched = {path: it for path, it in self._command.end().items() if not it.is_made or disks.exists(path)}
         named = {disks.place_of(path): state for path, state in self._before.items() if _state_of(path) != state}
@@ -270,6 +277,31 @@ class _Watch:
                 if written and not handles.find(descriptor):
                     os.pwrite(descriptor, written, position - len(written))
                 os.lseek(descriptor, position, os.SEEK_SET)
+
+
+@exempted
+@unrecorded()
+def _is_handed_channel(options: dict[str, Any]) -> bool:
+    """A descriptor through which it may change something that lives on in this process or its children."""
+    streams = [options.get(it) for it in ("stdin", "stdout", "stderr")]
+    for place, file in enumerate([*streams, *(options.get("pass_fds") or ())]):
+        with contextlib.suppress(OSError, ValueError, AttributeError):
+            if not isinstance(file, _Pipe) and (descriptor := _descriptor_of(file)) > 2:
+                status = os.fstat(descriptor)
+                is_traced = stat.S_ISREG(status.st_mode) and (status.st_nlink or place < len(streams))
+                if not (is_traced or stat.S_ISCHR(status.st_mode) or stat.S_ISDIR(status.st_mode)):
+                    return True
+    return False
+
+
+def _descriptor_of(file: Any) -> int:
+    raw = getattr(buffered := getattr(file, "buffer", file), "raw", buffered)
+    return raw if isinstance(raw, int) else handles.real_fileno(raw) if isinstance(raw, io.FileIO) else raw.fileno()
+
+
+def _may_have_reached_own_server() -> bool:
+    may_have_connected = ChildChanges.have_connected() or not ChildChanges.are_caught()
+    return may_have_connected and not children.is_child and (children.has_helpers() or children.listens_at())
 
 
 def _note_changes(trace: _Trace, *, is_logged: bool) -> None:
@@ -387,6 +419,8 @@ class _Child:
     def __init__(self, token: int, watch: _Watch, trace: _Trace | None, in_cluster: cluster_children.Command) -> None:
         self.token, self._watch, self._trace, self.in_cluster = token, watch, trace, in_cluster
         self.is_idler = trace is not None and not trace.is_lost()
+        self.earlier_ports = replayed(site_of(token, "ports"), exempted(unrecorded()(procfs.listening_ports)))
+        """A server on one of these is not this child."""
         self.is_exposed = False
         """Something that is not recorded may talk to it, so a replay starts it again."""
         self.has_timed_out = self._is_in_snapshot = False
