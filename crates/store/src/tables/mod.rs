@@ -140,6 +140,9 @@ pub struct Tables {
     prints: per_step::PerStep<prints::Printed>,
     #[serde(with = "upwell_protocol::codec::appended")]
     job_identities: job_identities::JobIdentities,
+    /// The cancellations that have overtaken their calls.
+    #[serde(with = "upwell_protocol::codec::appended")]
+    early_cancels: BTreeMap<ActorId, Vec<(Cancel, actor::Turn)>>,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -233,6 +236,7 @@ impl Tables {
             deleted_jobs: BTreeSet::new(),
             prints: per_step::PerStep::default(),
             job_identities: job_identities::JobIdentities::default(),
+            early_cancels: BTreeMap::new(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }
