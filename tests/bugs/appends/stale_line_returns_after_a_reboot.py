@@ -1,4 +1,4 @@
-# Bug M7104: open.
+# Bug M7104: fixed.
 """ERROR, in other tasks than the one that was recovered. It takes one ordinary fault: a machine reboots, which
 empties /dev/shm. The control has no reboot.
 """

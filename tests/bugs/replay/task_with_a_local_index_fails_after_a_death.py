@@ -1,4 +1,4 @@
-# Bug M7103: open.
+# Bug M7103: fixed.
 """ERROR in place of a result. It takes one ordinary fault: a machine dies or reboots. Right: the retry makes the
 file, as a plain re-run would, and returns. The control has no death. **The main job's `trace.take` is such a task,
 and its error ends the whole run with no verdict.** That happened in a run of six blackouts on a hundred nodes.

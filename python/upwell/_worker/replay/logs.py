@@ -69,6 +69,8 @@ class _Log:
     history: History = dataclasses.field(default_factory=History)
     searched: dict[int, int] = dataclasses.field(default_factory=dict)
     """See `Progress.given_bytes`."""
+    sealed: Piece | None = None
+    """The last of those that are being stored. Other threads go on appending meanwhile, and join none to it."""
 
     def forget(self) -> None:
         self.batches, self.pieces, self.is_apart, self.shown_bytes = [], [], False, None
@@ -87,21 +89,25 @@ class _Log:
             Piece(start, self.disk, self.inode, at, data) if at else self.piece_of_all(start, data)
             for start, at, data in found
         ]
-        self.pieces = sorted(self.pieces + latest)
+        (all_pieces := self.pieces).extend(latest)
+        all_pieces.sort()
         del self.unread[: len(numbers)]
-        if len(whole := pickle.dumps(self.pieces)) > _INLINE_BYTES:
-            self._store(whole)
+        held, self.sealed = all_pieces[:], all_pieces[-1] if all_pieces else None
+        if len(whole := pickle.dumps(held)) > _INLINE_BYTES and self._store(held, whole):
+            del all_pieces[: len(held)]
 
     def piece_of_all(self, start: int, data: bytes) -> Piece:
         """Of what it had appended while the log was its own."""
         return Piece(start, self.disk, self.inode, 0, data, span_bytes=len(data) * self.history.is_uneven)
 
-    def _store(self, whole: bytes) -> None:
-        last, kept = self.batches[-_MAX_SHORT_BATCHES:], len(self.batches)
+    def _store(self, held: list[Piece], whole: bytes) -> bool:
+        batches = self.batches
+        last, kept = batches[-_MAX_SHORT_BATCHES:], len(batches)
         if len(last) == _MAX_SHORT_BATCHES and sum(size_bytes for _, size_bytes in last) < _BATCH_BYTES:
-            whole, kept = pickle.dumps(list(_Log(batches=last, pieces=self.pieces).held())), kept - len(last)
+            whole, kept = pickle.dumps(list(_Log(batches=last, pieces=held).held())), kept - len(last)
         if ref := contents.store(whole):
-            self.batches[kept:], self.pieces = [(ref, len(whole))], []
+            batches[kept:] = [(ref, len(whole))]
+        return bool(ref)
 
 
 _logs: dict[str, _Log] = {}
@@ -131,8 +137,8 @@ def end_task() -> None:
 def note(path: str, inode: int, position: int, size_bytes: int) -> None:
     """The work item has appended these to the file that is here."""
     log = _log_in(path, inode)
-    log.unread.extend((log.total_bytes, position, size_bytes))
-    log.total_bytes, log.history.last_write = log.total_bytes + size_bytes, b""
+    start, log.total_bytes, log.history.last_write = log.total_bytes, log.total_bytes + size_bytes, b""
+    log.unread.extend((start, position, size_bytes))
 
 
 def note_piece(path: str, piece: Piece) -> None:
@@ -141,19 +147,23 @@ def note_piece(path: str, piece: Piece) -> None:
     piece, last = _next_piece(log, piece), log.pieces[-1] if log.pieces else None
     if last and _follows(piece, last) and (size_bytes := len(last.data)) < _JOINED_BYTES:
         joints = *last.joints, size_bytes, *(size_bytes + it for it in piece.joints)
-        log.pieces[-1] = last._replace(data=last.data + piece.data, joints=joints)
-    else:
-        log.pieces.append(piece)
+        joined = last._replace(data=last.data + piece.data, joints=joints)
+        # No call lies between this look and the store, so no other thread can come between.
+        if log.pieces and log.pieces[-1] is last and last is not log.sealed:
+            log.pieces[-1] = joined
+            return
+    log.pieces.append(piece)
 
 
 def _next_piece(log: _Log, piece: Piece) -> Piece:
+    size_bytes = piece.end - piece.start
     if piece.waiter:
-        piece = piece._replace(start=log.history.waiters_bytes.get(piece.waiter, 0))
-        log.history.waiters_bytes[piece.waiter] = piece.end
+        start = log.history.waiters_bytes.get(piece.waiter, 0)
+        log.history.waiters_bytes[piece.waiter] = start + size_bytes
     else:
-        piece = piece._replace(start=log.total_bytes)
-        log.total_bytes, log.history.last_write = piece.end, piece.data[max(piece.joints, default=0) :][:_JOINED_BYTES]
-    return piece
+        last_write = piece.data[max(piece.joints, default=0) :][:_JOINED_BYTES]
+        start, log.total_bytes, log.history.last_write = log.total_bytes, log.total_bytes + size_bytes, last_write
+    return piece._replace(start=start)
 
 
 def waiter() -> int:
@@ -343,7 +353,7 @@ def save(is_at_risk: Callable[[str], bool]) -> dict[str, Saved]:
 
 def _saved(log: _Log) -> Saved:
     batches, history = [(ref._id, size_bytes) for ref, size_bytes in log.batches], log.history.copy()
-    return Saved(log.total_bytes, log.inode, log.disk, log.is_apart, batches, log.pieces, log.is_read, history)
+    return Saved(log.total_bytes, log.inode, log.disk, log.is_apart, batches, log.pieces[:], log.is_read, history)
 
 
 def refs() -> list[ObjectRef[bytes]]:

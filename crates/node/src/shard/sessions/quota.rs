@@ -178,7 +178,12 @@ pub(super) fn rule(
         let is_late = |since: Time| cx.now >= since + TIMEOUT;
         return match caller.short_since.filter(|since| raises && is_late(*since)) {
             Some(since) if !is_passing(cx, handler.shard_log, &failure, since) => Ruling::Refuse(failure),
-            _ => make_room(cx, handler, caller, driver, warning, failure),
+            _ => match make_room(cx, handler, caller, driver, warning, failure) {
+                Ruling::Abort(failure) if !is_question && inputs_bytes > 0 && is_anothers_doing(cx, &failure) => {
+                    Ruling::Wait
+                }
+                ruling => ruling,
+            },
         };
     }
 
@@ -269,6 +274,12 @@ fn wait_or_abort(
     } else {
         Ruling::Abort(failure)
     }
+}
+
+/// Whether the node has next to nothing on the disk that is full. To fail its work would then make no room.
+fn is_anothers_doing(cx: &Context, shortage: &Failure) -> bool {
+    let Failure::OutOfDisk { node, .. } = *shortage else { return false };
+    cx.disks.of(node).is_some_and(|space| space.is_full() && space.own_bytes() < space.reserve_bytes / 8)
 }
 
 /// Nothing is refused while room is being made for it.

@@ -289,6 +289,8 @@ class Handle:
         self.has_object = False
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
+        self._lacks_contents = False
+        """It had another's, on a disk that is lost."""
         self._disk: disks.Disk | None = None
         self._known_status: os.stat_result | None = None
         """What its user was last told of the file."""
@@ -453,9 +455,16 @@ class Handle:
         if self._known_status and self.is_lost and self._is_real:
             former_inodes.note(self._known_status, fstat(self.descriptor))
 
-    def forbid_creation(self) -> None:
-        """It had another's contents, on a disk that is lost. An empty file must not pass for that."""
-        self._flags &= ~os.O_CREAT
+    def note_lost_contents(self) -> None:
+        self._lacks_contents = True
+        if process.actor:
+            self._rest_on_contents()
+
+    def _rest_on_contents(self) -> None:
+        """From now on an empty file must not pass for one that is lost. Until then a task may begin it, as a retry
+        from its start would."""
+        if self._lacks_contents:
+            self._flags &= ~os.O_CREAT
 
     def has_only_recorded_reads(self) -> bool:
         return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
@@ -482,6 +491,7 @@ class Handle:
             self._look(Recorder.room_bytes())
         site, position = (self._reads, self.tell()) if offset is None else (self._others ^ 5, offset)
         if (past := recall(site)) and past[0][0] == position:
+            self._rest_on_contents()
             data = self._read_again(past[0][1], wanted_bytes, position)
             if offset is None:
                 lseek(self.descriptor, position + len(data), os.SEEK_SET)
@@ -553,6 +563,7 @@ class Handle:
             return
         self._has_looked, site = True, self._others ^ 1
         if past := recall(site):
+            self._rest_on_contents()
             if isinstance(past[0], bytes | Summary):
                 rewrites.note_read(self._name)
             return self._look_again(past[0])
@@ -759,6 +770,7 @@ class Handle:
         if not Recorder.is_recording():
             return in_the_file()
         if (request := Request(self._others ^ (3 if is_relative_to_end else 6))).is_logged:
+            self._rest_on_contents()
             return lseek(self.descriptor, request.outcome(), os.SEEK_SET)
         return int(request.carry_out(in_the_file))
 
@@ -876,6 +888,8 @@ class Handle:
             return former_inodes.correct(fstat(self.descriptor))
 
         is_past = self._is_over() or self._may_be_written()
+        if is_past:
+            self._rest_on_contents()
         self._known_status = status = outside.observe(self._others ^ 4, ask)
         self._keep_inode()
         return status
@@ -887,11 +901,24 @@ class Handle:
             request.carry_out(lambda: take(operation))
             return
         request.outcome()
-        if not self._is_over():
-            with contextlib.suppress(FileNotFoundError):
-                if self._is_writable:
-                    self._open_real()
-            take(operation & ~fcntl.LOCK_NB)
+        if self._is_over():
+            return self._keep_apart_if_stale()
+        with contextlib.suppress(FileNotFoundError):
+            if self._is_writable:
+                self._open_real()
+        return take(operation & ~fcntl.LOCK_NB)
+
+    def _keep_apart_if_stale(self) -> None:
+        """For a lock that was given up before its disk was lost. If the task had others' files open under it, those
+        are not put back. So nor must this one be where whoever takes the lock next would trust it."""
+        is_shared = self.is_lost and self._flags & os.O_APPEND and not (process.actor or self._total_bytes)
+        if is_shared and self.path and any(it._lacks_contents for it in list(by_descriptor.values())):
+            with unrecorded():
+                hidden = owned.displace(path := self.path, owned.work_item_name())
+                owned.note_rebuilt(hidden)
+                owned.note_relocation(path, hidden)
+                self._return_to(hidden, os.O_CREAT)
+                owned.warn_of_displacement(path)
 
     def _is_over(self) -> bool:
         """Whether the log says that this step closed it, and that nothing could be written to it from then on."""
@@ -977,7 +1004,7 @@ class Handle:
         except FileNotFoundError:
             if not self._is_writable or self.await_file:
                 raise
-            self._do_without_file(may_create=may_create)
+            self._do_without_file(may_create=may_create or self._lacks_contents)
         if self._unsure:
             self._settle_unsure()
 

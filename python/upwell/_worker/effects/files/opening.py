@@ -428,7 +428,7 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     handle.path, handle.identity, handle.era = place, file, first.era
     handle.is_lost, handle.first_inode, handle.first_birth_ns = is_lost, first.inode, first.born_ns
     if first.token and first.size_bytes and flags & os.O_RDWR and not is_lost and disks.is_another(path, first.disk):
-        handle.forbid_creation()
+        handle.note_lost_contents()
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
 
