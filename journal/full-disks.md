@@ -30,6 +30,10 @@ between 63 and 177 MB, and each node under 215 MB of memory (*measured*, in one 
 `python -m benchmarks.endurance soak` adds small values, abandoned generators, threaded actors and placement groups, on four nodes, with a kill, a pause or a drain every 30 s. In 30 minutes at `5b4d25da` all 14,184 rounds were right.
 The last quarter took 0.3% more memory than the second, and 0.2% more disk: about 1.3 GB and 0.8 GB in all (*measured* once, at a load of over 100). Only [removed groups](bugs/M1805-removed-groups-are-kept.md) piled up.
 With that fixed, a second run had 15,402 right rounds, about six work items to the end, and grew by 3% in memory and 4% on disk.
+
+A tester saw nodes and disks grow by half in 27 minutes of training with a replay buffer. That was not reproduced. On 0.3.0, a long task fed three actors of 48 MB, one with pickles and two with snapshots, for 20 minutes, with a node killed every 48 s.
+From the second minute on, each node's heap stayed between 20 and 46 MB and all four folders between 1.4 and 2.1 GB, with no trend (*measured* once). A store fills to its limit, and a chain of deltas to half of its base, which may be what was seen. No run has lasted two hours.
+
 The promise check's disks do grow, but its clients keep their refs in order to read them at the end.
 
 **A wrong guess.** At first a checkpoint that goes with a reply waited for room, since it may be the only record of what the call read. The first

@@ -902,11 +902,12 @@ class Handle:
             return
         request.outcome()
         if self._is_over():
-            return self._keep_apart_if_stale()
+            self._keep_apart_if_stale()
+            return
         with contextlib.suppress(FileNotFoundError):
             if self._is_writable:
                 self._open_real()
-        return take(operation & ~fcntl.LOCK_NB)
+        take(operation & ~fcntl.LOCK_NB)
 
     def _keep_apart_if_stale(self) -> None:
         """For a lock that was given up before its disk was lost. If the task had others' files open under it, those
