@@ -17,7 +17,7 @@ Only the last was built (`store/src/tables/prints.rs`). A print whose number lie
 | A step's own thread | The step, the print's number and its text. A pickle from the middle of a call has the count |
 | A task's other threads | The text, and how often they have printed it. That count begins again after 65,536 texts, and a replay that reorders prints across that moment may repeat or drop one |
 | An actor's thread that belongs to no call | Its name and its last synchronisation point. A replay is silent until each thread's last recorded turn, but repeated that one: a new test found three lines twice in 450, with three threads |
-| A script | Its offset. A finished command's record has what the streams were given while it ran, and a replay writes that back |
+| A script | The text of its last 8,192 lines, and before those its offset. Offsets alone were tried first, with a finished command's output written back by the replay. `upwell wait` still needs that, but [anything else can shift them](bugs/O7603-shifted-replay-loses-a-scripts-lines.md) |
 
 **Metrics** follow the same three ways. A task's threads have a tally for each series, since only a series' sum is the same in any order.
 

@@ -1,13 +1,18 @@
 """`upwell slurm`, under a real Slurm with a daemon on each of five hosts."""
 
+import contextlib
 import json
 import os
+import re
+import shutil
 import socket
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from chaos.testbed.network import SUBNET
@@ -44,6 +49,7 @@ PartitionName=steady Nodes=host[1-3] PriorityTier=2 Default=YES
 PartitionName=spare Nodes=host[4-5] PriorityTier=1 GraceTime=60
 PartitionName=urgent Nodes=host[4-5] PriorityTier=2
 PartitionName=long Nodes=host[1-5] PriorityTier=1 PreemptMode=REQUEUE
+PartitionName=patient Nodes=host[1-5] PriorityTier=1 PreemptMode=REQUEUE GraceTime=10
 """
 
 
@@ -314,3 +320,81 @@ def test_a_job_is_requeued_at_a_preemption_and_at_its_time_limit_and_goes_on_els
     rows = [line.split()[:3] for line in counts.read_text().splitlines()]
     assert rows == [[str(number)] * 3 for number in range(1, len(rows) + 1)]
     assert (tmp_path / "run/output.log").read_text().splitlines()[-1] == "ended"
+
+
+@pytest.mark.timeout(1200)
+def test_ppo_learns_each_sample_once_through_every_kind_of_end_of_an_allocation(tmp_path):
+    import torch
+
+    project = shutil.copytree(Path(TESTS).parent / "examples/ppo", tmp_path / "ppo")
+    logging = "        for name, value in figures.items():"
+    gate = "        while not os.path.exists(f'gate-{update // 6}'):\n            time.sleep(0.1)\n"
+    (project / "train.py").write_text((project / "train.py").read_text().replace(logging, gate + logging))
+    sizes = "--env InvertedPendulum-v5 --updates 40 --simulators 2 --envs 16 --horizon 32 --evaluate-every 5"
+    line = f"srun {UPWELL} slurm --resume run --network {SUBNET}.0/24 ppo/train.py --out {tmp_path}/out {sizes}"
+    scratch = f"export TMPDIR={tmp_path}/local/$SLURM_JOB_ID-$SLURM_RESTART_COUNT; rm -rf local; mkdir -p $TMPDIR"
+    flags = (
+        f"--parsable --requeue --partition=long --nodes=2-3 --exclusive --time=20 --output=output --chdir={tmp_path}"
+    )
+
+    def submit():
+        return output("sbatch", *flags.split(), "--wrap", f"{scratch}; {line}")
+
+    def state():
+        return output("squeue", "--noheader", "--format=%t", f"--jobs={job}")
+
+    def go_on(*changes):
+        until(lambda: state() == "PD")
+        sh("scancel", "--partition=steady")
+        time.sleep(2)  # Slurm refuses a job that begins again in the second in which it was ended.
+        sh("scontrol", "update", f"JobId={job}", "StartTime=now", *changes)
+
+    def reach(stage):
+        """Its end then strikes while it is at work."""
+        (tmp_path / f"gate-{stage}").touch()
+        while f"update {6 * stage + 2}:" not in (before := shown()):
+            until(lambda: shown() != before)
+
+    def shown():
+        return (tmp_path / "output").read_text()
+
+    def preempt():
+        sh("sbatch", "--nodelist=host[1-3]", "--exclusive", "--output=/dev/null", "--wrap", "sleep 600")
+
+    (tmp_path / "output").touch()
+    job = submit()
+    try:
+        reach(0)
+        preempt()
+        go_on("Partition=patient")
+        reach(1)
+        preempt()
+        go_on()
+        reach(2)
+        sh("scancel", "--signal=USR1", job)
+        go_on("TimeLimit=1")
+        reach(3)
+        go_on("TimeLimit=20")
+        reach(4)
+        sh("scancel", job)
+        until(lambda: not state())
+        job = submit()
+        reach(5)
+        steps = [it for it in psutil.process_iter(["cmdline"]) if f"[{job}.0]" in " ".join(it.info["cmdline"])]
+        for process in [each for step in steps for each in step.children(recursive=True)]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        until(lambda: not state())
+        job = submit()
+        reach(6)
+        until(lambda: not state())
+        assert "JobState=COMPLETED" in output("scontrol", "show", "job", job)
+    finally:
+        print(shown())
+        sh("scancel", "--user=root")
+        until(lambda: not output("squeue", "--noheader"))
+    kept = (tmp_path / "run/output.log").read_text()
+    assert re.findall(r"^update (\d+)", kept, re.MULTILINE) == [str(it) for it in range(1, 41)]
+    learnt = torch.load(tmp_path / "out/checkpoint-000040.pt")["learnt"]
+    by_simulator = [[fragment for number, fragment in learnt if number == it] for it in range(2)]
+    assert len(learnt) == 80 and all(its == list(range(1, len(its) + 1)) for its in by_simulator)

@@ -207,6 +207,9 @@ pub struct Submit {
 pub struct Wait {
     /// Its name, or an ID as `submit` or `list jobs` printed it
     pub job: String,
+    /// Its result has expired since this command began
+    #[arg(long, hide = true)]
+    pub expired: bool,
     #[command(flatten)]
     pub target: Target,
 }

@@ -111,10 +111,13 @@ fn refuse_if_taken(name: &str, target: &Target) -> Result<(), Error> {
     Err(Error::NameTaken { name: name.into(), job: listed::summary(job), cure })
 }
 
-pub fn wait(Wait { job: text, target }: &Wait, python: &Python) -> Result<(), Error> {
+pub fn wait(Wait { job: text, expired, target }: &Wait, python: &Python) -> Result<(), Error> {
     let mut line = watch::line(target)?;
     let id = match (listed::find(&mut line, text), text.parse::<ObjectId>()) {
-        (Ok(Some(job)), _) if job.is_readable => job.id,
+        (Ok(Some(job)), _) if job.is_readable && !expired => {
+            return Err(driver(python, "wait", target)?.args([&job.id.to_string(), "listed"]).exec())
+                .at(&python.executable);
+        }
         (Ok(Some(job)), _) => return wait_by_output(&mut line, &job),
         // One of an earlier release is not listed, and a driver has more ways to reach a cluster.
         (_, Ok(id)) => id,

@@ -58,7 +58,8 @@ pub fn find(line: &mut Line, text: &str) -> Result<Option<JobReport>, Error> {
         }
         let unnamed = jobs.iter().filter(|job| job.description.name.is_none() && job.description.script == text);
         return match (&Vec::from_iter(unnamed)[..], doubt) {
-            ([], Some(node)) => Err(Error::JobsUnheard { name: text.into(), node }),
+            // The silent shard may have another of that script, which is the one that is meant.
+            ([] | [_], Some(node)) => Err(Error::JobsUnheard { name: text.into(), node }),
             ([], _) => Ok(None),
             ([job], _) => Ok(Some((*job).clone())),
             (jobs, _) => Err(Error::Namesakes { name: text.into(), count: jobs.len() }),

@@ -38,7 +38,7 @@ pub enum Error {
     NoSuchName { name: String, count: usize },
     #[error("{count} jobs have run {name}; give the ID of one, from `upwell list jobs`")]
     Namesakes { name: String, count: usize },
-    #[error("no job that is listed has the name {name:?}, but the shard of node {node} does not answer")]
+    #[error("no job that is listed has the name {name:?}, but the shard of node {node} does not answer; an ID will do")]
     JobsUnheard { name: String, node: NodeId },
     #[error("node {node} cannot answer: {why}")]
     Unanswered { node: NodeId, why: String },

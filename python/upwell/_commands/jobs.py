@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 import upwell
+from upwell import _launch
 from upwell._commands import script, submitted_folders
 from upwell._commands.projects import Project, Refusal, owner
 from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
@@ -19,7 +20,7 @@ from upwell._core.process import Attachment, attached, process
 from upwell._core.sources import importer, storing
 from upwell._driver.printing import Printer, listeners
 from upwell._native import Failure, JobNotes
-from upwell.exceptions import ActorAlreadyExistsError, RayError, SessionLost
+from upwell.exceptions import ActorAlreadyExistsError, ObjectExpiredError, RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _WARNINGS_PERIOD_S = 1.0
@@ -95,8 +96,9 @@ def wait(job: str, follower: Follower) -> int:
         if is_ready:
             try:
                 ending = upwell.get(result)
-            except RayError:
-                _show_last_output(job[:_DRIVER_DIGITS], follower)
+            except RayError as error:
+                if not isinstance(error, ObjectExpiredError):
+                    _show_last_output(job[:_DRIVER_DIGITS], follower)
                 raise
             if not isinstance(ending, Ending):
                 raise RayError(f"{job} is the ID of a value, but not of a job")
@@ -220,6 +222,8 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
                 print(f"upwell: queued {project.forecast}", file=sys.stderr, flush=True)
             return wait(job, follower) if verb == "run" else 0
     except (OSError, RayError, Refusal, SessionLost, SyntaxError, ValueError) as error:
+        if isinstance(error, ObjectExpiredError) and verb == "wait" and arguments[1:] == ("listed",):
+            os.execv(sys.executable, _launch.command("upwell", "wait", "--expired", "--address", address, arguments[0]))
         return f"upwell: {error}"
 
 

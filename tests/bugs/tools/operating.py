@@ -145,5 +145,9 @@ class FromThirdRelease(FromSecondRelease):
     release = "third"
 
 
+class FromFourthRelease(FromSecondRelease):
+    release = "fourth"
+
+
 def last_line(text):
     return text.rpartition("\n")[2][:400]

@@ -44,6 +44,7 @@ pub(super) fn keeps_name(tables: &mut Tables, actor: ActorId, won: Option<Name>)
 
 /// The job is no longer listed.
 pub(super) fn forget(d: &mut Delivery, job: CallerId) {
+    d.tables.script_lines.remove(&job);
     if let Some((actor, name)) = d.tables.job_identities.0.remove(&job).and_then(|it| it.name) {
         succession::give_back(d, actor, name.key, None);
     }

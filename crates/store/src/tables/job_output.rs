@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::jobs::{Block, Entry, Origin, Stream};
 use upwell_protocol::{Lsn, TaskId, codec};
 
+use super::script_lines::ScriptLines;
+
 /// Compressing this much holds up the node for a fraction of a millisecond.
 const BLOCK_BYTES: usize = 64 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -104,19 +106,29 @@ impl JobOutput {
         true
     }
 
-    pub(super) fn add_of_script(&mut self, lsn: Lsn, (run, stream): (TaskId, Stream), offset: u64, part: (u64, Bytes)) {
+    /// A job of format 38 has no `lines`, and its bytes are known by their offsets alone.
+    pub(super) fn add_of_script(
+        &mut self,
+        lsn: Lsn,
+        (run, stream): (TaskId, Stream),
+        offset: u64,
+        part: (u64, Bytes),
+        lines: Option<&mut ScriptLines>,
+    ) {
         let key = (run, stream == Stream::Stderr);
         let early = &mut self.streams.entry(key).or_default().early;
         if early.get(&offset).is_none_or(|(_, other)| other.len() < part.1.len()) {
             early.insert(offset, part);
         }
-        self.take_early(lsn, key, MAX_EARLY_PARTS);
+        self.take_early(lsn, key, MAX_EARLY_PARTS, lines);
     }
 
     /// The script has ended, so no gap will be filled.
-    pub(super) fn end_script(&mut self, lsn: Lsn) {
+    pub(super) fn end_script(&mut self, lsn: Lsn, at_ms: u64, mut lines: Option<&mut ScriptLines>) {
         for key in Vec::from_iter(self.streams.keys().copied()) {
-            self.take_early(lsn, key, 0);
+            self.take_early(lsn, key, 0, lines.as_deref_mut());
+            let rest = lines.as_mut().and_then(|it| it.get_mut(&key)).map(|it| it.rest());
+            self.add_bytes(lsn, at_ms, key.1, rest.unwrap_or_default().into());
         }
     }
 
@@ -125,8 +137,8 @@ impl JobOutput {
         (self.keys, self.key_order) = Default::default();
     }
 
-    fn take_early(&mut self, lsn: Lsn, key: (TaskId, bool), may_wait: usize) {
-        let stream = if key.1 { Stream::Stderr } else { Stream::Stdout };
+    fn take_early(&mut self, lsn: Lsn, key: (TaskId, bool), may_wait: usize, lines: Option<&mut ScriptLines>) {
+        let mut lines = lines.map(|it| it.entry(key).or_default());
         while let Some(ScriptStream { size_bytes, early }) = self.streams.get_mut(&key)
             && early.first_key_value().is_some_and(|(offset, _)| offset <= size_bytes || early.len() > may_wait)
             && let Some((offset, (at_ms, bytes))) = early.pop_first()
@@ -134,13 +146,25 @@ impl JobOutput {
             let (missing_bytes, known_bytes) = (offset.saturating_sub(*size_bytes), size_bytes.saturating_sub(offset));
             *size_bytes = offset.saturating_add(bytes.len() as u64).max(*size_bytes);
             if missing_bytes > 0 {
+                if let Some(lines) = &mut lines {
+                    self.add_bytes(lsn, at_ms, key.1, lines.rest().into());
+                    lines.skip_to(offset);
+                }
                 let text = format!("{missing_bytes} bytes of the script's output have not been kept\n");
                 self.add(lsn, &Entry { at_ms, stream: Stream::Stderr, origin: Origin::Engine, bytes: text.into() });
             }
-            if known_bytes < bytes.len() as u64 {
-                let bytes = bytes.slice(known_bytes as usize..);
-                self.add(lsn, &Entry { at_ms, stream, origin: Origin::Script, bytes });
-            }
+            let news = match &mut lines {
+                Some(lines) => lines.take(offset, &bytes).into(),
+                None => bytes.slice(known_bytes.min(bytes.len() as u64) as usize..),
+            };
+            self.add_bytes(lsn, at_ms, key.1, news);
+        }
+    }
+
+    fn add_bytes(&mut self, lsn: Lsn, at_ms: u64, is_stderr: bool, bytes: Bytes) {
+        if !bytes.is_empty() {
+            let stream = if is_stderr { Stream::Stderr } else { Stream::Stdout };
+            self.add(lsn, &Entry { at_ms, stream, origin: Origin::Script, bytes });
         }
     }
 
@@ -214,9 +238,9 @@ mod tests {
     fn written(parts: &[(u64, &'static str)]) -> String {
         let mut output = JobOutput::default();
         for (offset, text) in parts {
-            output.add_of_script(Lsn(1), (RUN, Stream::Stdout), *offset, (0, Bytes::from(*text)));
+            output.add_of_script(Lsn(1), (RUN, Stream::Stdout), *offset, (0, Bytes::from(*text)), None);
         }
-        output.end_script(Lsn(2));
+        output.end_script(Lsn(2), 0, None);
         entries(&output).into_iter().map(|(_, text)| text).collect()
     }
 

@@ -163,7 +163,8 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
         driver,
         id,
         result,
-        is_readable: tables.objects.contains(id),
+        is_readable: tables.objects.contains(id)
+            && !tables.objects.value(id).is_some_and(|(it, _)| matches!(it.body, Body::Failure(Failure::Expired))),
         description: job.description.clone(),
         program: tables.job_identities.program_of(driver),
         submitted_ms: job.submitted_ms,
@@ -190,10 +191,14 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
     job.heard_ms = job.heard_ms.max(at_ms);
     match news {
         JobNews::Submitted(_) | JobNews::PrintedAt { .. } => {}
-        JobNews::Identified(program) => d.tables.job_identities.add(driver, program),
+        JobNews::Identified(program) => {
+            d.tables.job_identities.add(driver, program);
+            d.tables.script_lines.entry(driver).or_default();
+        }
         JobNews::Runs(result) => await_result(d, driver, result),
         JobNews::Wrote { run, stream, offset, bytes } => {
-            jobs.write(driver, |job| job.output.add_of_script(lsn, (run, stream), offset, (at_ms, bytes)))
+            let lines = d.tables.script_lines.get_mut(&driver);
+            jobs.write(driver, |job| job.output.add_of_script(lsn, (run, stream), offset, (at_ms, bytes), lines))
         }
         JobNews::Printed { key, stream, source, actor, text } => {
             if key == 0 || job.output.is_news(key) {
@@ -203,7 +208,7 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
         }
         JobNews::Exited { run, exit } => {
             job.exits.insert(run, (at_ms, exit));
-            jobs.write(driver, |job| job.output.end_script(lsn));
+            jobs.write(driver, |job| job.output.end_script(lsn, at_ms, d.tables.script_lines.get_mut(&driver)));
         }
         JobNews::Stopped => job.is_stopped |= !job.has_ended(),
         JobNews::Deleted if job.has_ended() => {
@@ -299,7 +304,7 @@ fn await_result(d: &mut Delivery, driver: CallerId, result: ObjectId) {
 }
 
 pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
-    let Tables { jobs, objects, .. } = &mut *d.tables;
+    let Tables { jobs, objects, script_lines, .. } = &mut *d.tables;
     let Some(driver) = jobs.awaited.remove(&result) else { return };
     let failure = objects.value(result).and_then(|(value, _)| match &value.body {
         Body::Failure(failure) => Some(failure.to_string()),
@@ -307,7 +312,7 @@ pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
     });
     jobs.write(driver, |job| {
         (job.ending, job.ended_at) = (Some(Ending { at_ms: job.heard_ms, exit: None, failure }), d.lsn);
-        job.output.end_script(d.lsn);
+        job.output.end_script(d.lsn, job.heard_ms, script_lines.get_mut(&driver));
     });
     objects.release_all([result]);
     drop_oldest(d.tables);

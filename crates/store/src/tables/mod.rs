@@ -44,6 +44,7 @@ mod ref_batch;
 mod restarts;
 mod retained_log;
 mod savepoints;
+mod script_lines;
 mod shard_outbox;
 mod sources;
 mod stops;
@@ -143,6 +144,9 @@ pub struct Tables {
     /// The cancellations that have overtaken their calls.
     #[serde(with = "upwell_protocol::codec::appended")]
     early_cancels: BTreeMap<ActorId, Vec<(Cancel, actor::Turn)>>,
+    /// Of the jobs that may still be replayed, from format 39 on.
+    #[serde(with = "upwell_protocol::codec::appended")]
+    script_lines: BTreeMap<CallerId, script_lines::ScriptLines>,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -235,6 +239,7 @@ impl Tables {
             metrics: metrics::Metrics::default(),
             deleted_jobs: BTreeSet::new(),
             prints: per_step::PerStep::default(),
+            script_lines: BTreeMap::new(),
             job_identities: job_identities::JobIdentities::default(),
             early_cancels: BTreeMap::new(),
             name_leases: name_leases::NameLeases::default(),

@@ -272,6 +272,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
                 d.tables.leases.stop_retaining(actors.into_iter(), &mut d.tables.objects);
             }
             d.tables.jobs.note_closing(driver);
+            d.tables.script_lines.remove(&driver);
             d.tables.deleted_jobs.remove(&driver);
             d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
             (shards, word)
