@@ -16,7 +16,8 @@ That this was the check's own failure is inferred: it has the same signs, but it
 
 **Left.**
 
-- By reading, another thread may draw between that output snapshot and the image, and show the draw before the image is kept. So may any, if that output snapshot is declined. Neither was reproduced, and no fix was tried.
+- By reading, another thread could draw between that output snapshot and the image, and show the draw before the image was kept. So could any, if that output snapshot was declined. Prints are now held from an image's beginning until the next output snapshot, and so are the last lines that a script relays ahead of it. Neither case was reproduced, so this has no test of its own.
+- A script that has had no output snapshot yet does not hold those last lines.
 - With too little memory for a snapshot, the wait ahead of an image may last a minute.
 - The same check had a script with native draws raise `NondeterminismError` in its recovery. That is not traced.
-- The test first had four kills, and its native cases then often ended with status 1, before the fix and after it. That fits the limit on deaths with no call or savepoint between them, but the message was not read. It has three.
+- The test first had four kills, and its native cases then often ended with status 1, before the fix and after it. That was [S7210](S7210-snapshots-were-no-progress.md), and it has four again.

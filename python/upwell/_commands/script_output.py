@@ -258,6 +258,7 @@ class Output:
         self._checkpoint = checkpoint
         self._streams = _Stream(1, run.driver), _Stream(2, run.driver)
         self._rests: list[bytes] = []
+        self._is_ending = False
         self.for_output_snapshots = _InOutputSnapshots(self._streams, lambda: self.spoolers_descriptors, self._start)
         self._thread = threading.Thread(name="upwell-relay")
         self._start()
@@ -289,6 +290,7 @@ class Output:
             stream.repeat(Stretch(*stretch))
 
     def end(self, status: int, is_orderly: bool, successor: ObjectRef[Ending] | None) -> NoReturn:
+        self._is_ending = True
         self._stop_relaying()
         self._prepare_ending(successor)
         Spooler.end_script(status, is_orderly)
@@ -341,6 +343,11 @@ class Output:
                 self._send_lines(stream, size_bytes, is_last)
                 self._save(stream, size_bytes)
 
+    def _must_wait(self, is_last: bool) -> bool:
+        """For an output snapshot. After the last round comes a result or an image, so that one begins none."""
+        may_wait = not is_last or (not self._is_ending and process.has_output_snapshots())
+        return may_wait and needs_output_snapshot()
+
     def _send_event(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.streamed_bytes, stream.kept_from)
         if (end := min(size_bytes, start + _STREAM_LIMIT_BYTES)) > start:
@@ -348,15 +355,14 @@ class Output:
             if stream.events % _REPEAT_EVERY == 0:
                 start = max(stream.kept_from, start - _STREAM_LIMIT_BYTES)
             text = f"{stream.descriptor - 1} {start} {stream.read(start, end).decode('latin-1')}"
-            # After the last one comes a result or an image, in the way of which an output snapshot would be.
-            self._session.print(self._driver, "event", OUTPUT_TOPIC, text, not is_last and needs_output_snapshot())
+            self._session.print(self._driver, "event", OUTPUT_TOPIC, text, self._must_wait(is_last))
 
     def _send_notes(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.noted_bytes, stream.kept_from, size_bytes - _LAST_KEPT_BYTES if is_last else 0)
         end = size_bytes if is_last else min(size_bytes, start + _KEPT_LIMIT_BYTES)
         for offset in range(start, end, _NOTE_BYTES):
             data, place = stream.read(offset, min(end, offset + _NOTE_BYTES)), (self._step, stream.descriptor, offset)
-            JobNotes(self._session).wrote(self._driver, place, data, not is_last and needs_output_snapshot())
+            JobNotes(self._session).wrote(self._driver, place, data, self._must_wait(is_last))
             stream.noted_bytes = offset + len(data)
 
     def _send_lines(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
