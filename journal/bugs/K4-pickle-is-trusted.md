@@ -53,7 +53,7 @@ A database in WAL mode was not tried. A restored connection would trust an index
 
 ## Still open
 
-An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a format that it has registered with `shutil`: `pickled_actor_loses_a_registered_function.py`. [K1409](K1409-pickle-misses-a-registry.md) has public tables, and private ones are now saved too if they hold only text (`pickled_actor_loses_a_private_table.py`).
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a class that it has registered with an abstract one: `pickled_actor_loses_a_virtual_subclass.py`. [K1409](K1409-pickle-misses-a-registry.md) has public tables, and private ones are now saved too if they hold only text (`pickled_actor_loses_a_private_table.py`).
 No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.
@@ -70,3 +70,15 @@ The test is `test_an_actor_that_can_have_no_snapshot_keeps_its_calls_and_is_not_
 Two more were kept at first, as if the user had asked: a drain to machines that no image fits, and `savepoint()` where there can be no snapshot. But neither asks to lose state. The one now waits and the other warns. That leaves a GPU, for which nothing has been tried, since none could be had.
 
 **What that broke.** A call that had differed, and had left out some of its history, could have no image, and had been pickled. With nothing saved, its actor died at its next recovery. The node now keeps a cut that goes with such a reply.
+
+## What the actor's code hands to a library
+
+A pickle now holds two more things, if the actor's code names a function that reaches them:
+
+- The entries of a private table that are names for code or for the user's objects (`pickled_actor_loses_a_registered_function.py`).
+- A variable that such a function sets to its argument (`pickled_actor_loses_what_it_gave_a_setter.py`).
+
+A change that has something of the user's in it, and cannot be pickled, was left out in silence. It now refuses the pickle, so the actor is replayed (`pickled_actor_loses_what_it_cannot_save.py`).
+Of twelve settings of the standard library, eleven then came back. What native code keeps is still missed.
+
+To refuse a pickle at any change in a known library's globals was weighed, and not built. Ordinary use changes them, as the first `logging.info` does, and each such learner would be [replayed on its GPU](../../docs/known-issues.md).

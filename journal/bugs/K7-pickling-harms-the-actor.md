@@ -44,4 +44,6 @@ That costs such an actor a fork for each reply (not measured). Hooks that fail i
 Hooks that only fail there are still run: to refuse those would take the checkpoints from every actor whose `__getstate__` copies weights off its GPU.
 Simply to pass over an actor's own hooks whenever its attributes can be pickled does not help here, since they cannot.
 
-**Still open.** The needed hooks of other classes: `pickles/hook_of_a_part_harms_its_actor.py`. No fix has been tried. One fork at each reply could ask them all, and its cost is not known.
+**Eighth fix.** So are the needed hooks of the user's other classes (`pickles/hook_of_a_part_harms_its_actor.py`). That is one fork for each such class in each pickle, and was not timed.
+
+**Still open.** Only the first instance of a class is asked, since a hundred simulators would take a hundred forks at each reply (`pickles/hook_of_a_second_part_harms_its_actor.py`). A library's hooks are not asked: many go by way of a temporary file, which the fork would take for harm.

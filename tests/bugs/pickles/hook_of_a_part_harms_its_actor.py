@@ -1,5 +1,4 @@
-# Bug K7: open.
-# Symptom: "got {}, expected"
+# Bug K7: fixed.
 """An actor has a GPU, and so has pickles. One of its objects has a socket, so those need that object's `__getstate__`,
 which drops its unsaved edits. The edits should stay. The GPU here is only counted."""
 

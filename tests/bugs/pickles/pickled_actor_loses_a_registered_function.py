@@ -1,5 +1,4 @@
-# Bug K4: open.
-# Symptom: "got False, expected"
+# Bug K4: fixed.
 """An actor has pickles for a GPU. After its node's death the format that it had registered with `shutil` is gone, and
 nothing is said. It should still be there."""
 

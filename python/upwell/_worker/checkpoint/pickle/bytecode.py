@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import opcode
 import sys
 from collections.abc import Iterator, Mapping
@@ -80,6 +81,18 @@ def read(code: CodeType, outer: Mapping[str, Chain] | None = None) -> Body:
         if type(inner) is CodeType:
             body.assignments.update(read(inner, imported).assignments)
     return body._replace(makes_sets=makes_sets)
+
+
+def globals_set_by(code: CodeType) -> Iterator[str]:
+    """Those to which it assigns an argument as it is, as a setter does."""
+    arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    for (first, variable), (second, name) in itertools.pairwise(_instructions(code)):
+        if (
+            second == "STORE_GLOBAL"
+            and first.startswith("LOAD_FAST")
+            and _locals(code, first, variable)[1] in arguments
+        ):
+            yield code.co_names[name]
 
 
 def _locals(code: CodeType, operation: str, place: int) -> tuple[str, str]:

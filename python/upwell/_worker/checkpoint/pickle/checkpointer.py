@@ -142,7 +142,7 @@ class Checkpointer:
         self._variables.measure_new()
         self._refuse_hidden_state()
         self._library_tables.watch()
-        tables = {at: it for at, it in self._library_tables.changes().items() if self._measure(it, False).digest}
+        tables = self._library_tables.changes(lambda change: self._measure(change, False).digest is not None)
         has_grown = True
         while has_grown:  # What is in the state may reach more than the actor's class does.
             variables = self._variables.to_save(is_lenient=self._saves_itself)

@@ -80,6 +80,10 @@ def has_loading_hooks(kind: type) -> bool:
     return any(_is_in_python(kind, name) for name in _HOOKS if name != "__getstate__")
 
 
+def has_users_hooks(kind: type) -> bool:
+    return any(_is_in_python(kind, name) and origins.is_users(getattr(kind, name)) for name in _HOOKS)
+
+
 def has_unknown_hooks(kind: type) -> bool:
     hooks = [getattr(kind, name) for name in (*_HOOKS, "__new__") if _is_in_python(kind, name)]
     return not all(origins.is_known(hook) and not hook.__qualname__.startswith("EzPickle") for hook in hooks)

@@ -20,7 +20,7 @@ from typing import Any
 from upwell._worker.checkpoint.pickle import origins, scopes
 from upwell._worker.patching.import_hooks import when_imported
 
-_CACHE_NAME = re.compile(r"cache|memo(?!r)|intern(?!al)|lazy|warn|compiled|(^|_)(logger|log|lock|pool)$", re.IGNORECASE)
+CACHE_NAME = re.compile(r"cache|memo(?!r)|intern(?!al)|lazy|warn|compiled|(^|_)(logger|log|lock|pool)$", re.IGNORECASE)
 _ONLY_BOOKKEEPING = frozenset({"attr", "attrs", "filelock", "fsspec", "opt_einsum"})
 """Their globals change with ordinary use, but hold only counters and what is loaded on demand."""
 _DEPTH = 4
@@ -87,7 +87,7 @@ def _summaries(module: str) -> Iterator[tuple[tuple[str, ...], Any]]:
 
 def _named(variables: Any) -> Iterator[tuple[str, Any]]:
     for name, value in list(variables.items()):
-        if type(name) is str and not name.startswith(("__", "_abc_")) and not _CACHE_NAME.search(name):
+        if type(name) is str and not name.startswith(("__", "_abc_")) and not CACHE_NAME.search(name):
             yield name, value
 
 

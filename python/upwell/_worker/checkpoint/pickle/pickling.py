@@ -232,7 +232,9 @@ class StatePickler(Pickler):
         has_choice = is_unasked and kind not in known.rebuilt and instances.way_for(kind) is Way.ATTRIBUTES
         if has_choice and trust.may_hooks_change(obj):
             return instances.reduce_by_attributes(obj)
-        reduced = instances.ask_hooks(obj) if has_choice else trust.ask_needed_hooks(obj, known.actor_class)
+        # A fork for each instance would cost too much, so the first of its class answers for the rest.
+        is_cleared = has_choice or kind in self.hooked
+        reduced = instances.ask_hooks(obj) if is_cleared else trust.ask_needed_hooks(obj, known.actor_class)
         if instances.makes_a_new_instance(obj, reduced):
             if handles := [name for name, it in instances.left_out(obj, reduced).items() if trust.is_handle(name, it)]:
                 known.rebuilt.setdefault(kind, set()).update(handles)

@@ -131,9 +131,15 @@ def may_hooks_change(obj: Any, failures: Any = (TypeError, pickle.PicklingError)
 
 
 def ask_needed_hooks(obj: Any, actor_class: type) -> Any:
-    """An actor that has pickles only for its GPU's sake does without them, rather than be changed by its own hooks."""
-    if type(obj) is actor_class and process.actor and process.actor.uses_gpu and may_hooks_change(obj, Exception):
-        raise pickle.PicklingError("only its own hooks can pickle it, and they change it or a file")
+    """An actor that has pickles only for its GPU's sake does without them, rather than be changed by its user's hooks.
+
+    A library's are believed, since many go by way of a temporary file.
+    """
+    kind = type(obj)
+    is_doubted = kind is actor_class or instances.has_users_hooks(kind)
+    if is_doubted and process.actor and process.actor.uses_gpu and may_hooks_change(obj, Exception):
+        what = "it" if kind is actor_class else f"its {kind.__name__}"
+        raise pickle.PicklingError(f"only its own hooks can pickle {what}, and they change it or a file")
     return instances.ask_hooks(obj)
 
 
