@@ -20,7 +20,7 @@ The worker is killed, or its machine is lost with its disk, or the disk drops wh
 |---|---|---|
 | A lost disk | A WAL database, in 17 trials | [F2400](bugs/F2400-database-parted-from-its-journal.md) |
 | A lost disk | `count_in_lmdb` as a task raised `NondeterminismError` at calls 13 and 14 | Not traced |
-| A failing sync | 34 trials with snapshots neither raised nor were seen to sync again | [F2105](bugs/F2105-native-sync-fails-in-silence.md) again. A failed `fdatasync` of an open file gives its snapshot up with no warning |
+| A failing sync | 34 trials with snapshots neither raised nor were seen to sync again | [F2105](bugs/F2105-native-sync-fails-in-silence.md) again. A failed `fdatasync` of an open file gave its snapshot up with no warning. Those syncs now warn as the others do, and this sweep was not run again |
 | A power cut | `update_a_dbm` with snapshots left other files at call 20 | Not traced. Six more runs were right |
 | A power cut | `migrate_a_database` as a task gave no result in 60 s at call 61 | Not traced |
 

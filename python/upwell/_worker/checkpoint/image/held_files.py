@@ -255,7 +255,7 @@ class HeldFiles:
             raise InterruptedError("a thread was changing a file")
         for file in self._files:
             if file.path in self._stored or (file.path in dict(self._tables) and not file.path.endswith("-shm")):
-                os.fdatasync(file.descriptor)
+                made.sync_open(file.descriptor, file.path)
         for path in self.mapped - {it.path for it in self._files}:
             with contextlib.suppress(FileNotFoundError):
                 disks.flush(path)

@@ -40,7 +40,7 @@ from upwell._native import (
     read_without_yielding,
 )
 from upwell._worker.effects.files import handles, maps
-from upwell._worker.replay import disks, native_reads, outside, owned
+from upwell._worker.replay import disks, made, native_reads, outside, owned
 from upwell._worker.replay.disks import is_debugging
 
 if TYPE_CHECKING:
@@ -307,7 +307,7 @@ class LockedFiles:
         self.files = _holdable_now()
         for file in self.files:
             if file.is_written:
-                os.fdatasync(file.descriptor)
+                made.sync_open(file.descriptor, file.path)
         self._claim(self.files)
         self._contents = {it.path: read(it) for it in self.files if it.is_carried}
         locked = [it.path for it in _claimable(self.files)]
