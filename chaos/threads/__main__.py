@@ -69,6 +69,8 @@ def run_round(args: argparse.Namespace, seeds: range, cluster: faults.StruckClus
             setting.is_over.set()
     for trial, error in zip(trials, errors := [it.exception() for it in runs], strict=True):
         print(f"WRONG {trial}: {type(error).__name__}: {str(error)[-1500:]}" if error else f"right {trial}", flush=True)
+    if any(errors):
+        print(*(cluster.command(*words) for words in (["list", "actors"], ["list", "tasks"], ["stack"])), flush=True)
     return sum(error is not None for error in errors)
 
 
@@ -95,7 +97,8 @@ def main() -> bool:
         folder = Path(name)
         for each in "inputs", "traces":
             (folder / each).mkdir()
-        os.environ.update(FOLDER=name, UPWELL_TRACE_NOISE=f"{name}/traces", PYTHONPATH=str(Path(__file__).parents[2]))
+        paths = os.pathsep.join([str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH", "")]).rstrip(os.pathsep)
+        os.environ.update(FOLDER=name, UPWELL_TRACE_NOISE=f"{name}/traces", PYTHONPATH=paths)
         os.environ[shims.VARIABLE] = args.without_shim or ""
         cluster = faults.StruckCluster(folder / "cluster", _CPUS)
         try:
