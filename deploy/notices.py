@@ -23,7 +23,7 @@ ROOT = Path(__file__).parent.parent
 NOTICES = ROOT / "THIRD-PARTY-NOTICES"
 CONFIG = tomllib.loads((ROOT / "deny.toml").read_text())
 # For Python packages that give only a classifier or a name.
-SPDX = {"BSD License": "BSD-3-Clause", "Mozilla Public License 2.0 (MPL 2.0)": "MPL-2.0"}
+SPDX = {"BSD License": "BSD-3-Clause", "MIT License": "MIT", "Mozilla Public License 2.0 (MPL 2.0)": "MPL-2.0"}
 PREFACE = """\
 Upwell's wheel has these works of others compiled into it, all unchanged. Cargo.lock gives the version of each crate,
 and its source is on crates.io under its name. This file is written by deploy/notices.py.

@@ -30,8 +30,8 @@ struct Puppet {
 
 impl Core for Puppet {
     fn handle(&mut self, _: Time, input: Input) {
-        // That comes whenever anything else on the machine writes.
-        if !matches!(input, Input::DiskSpace(_)) {
+        // These come whenever anything else on the machine writes, or takes its memory or its cores.
+        if !matches!(input, Input::DiskSpace(_) | Input::RoomForRecoveries(_) | Input::Steal { .. }) {
             let _ = self.inputs.send(input);
         }
     }
