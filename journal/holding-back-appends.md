@@ -19,7 +19,7 @@ None of those was built for this decision. The figures are from [the earlier one
 For any other file nothing holds the mark. The node serves no later request of that worker's until the append is written, except inputs, holds, releases and appends to the same disk. That is one question, `Appender::holds_back`, and it is a list of what may pass.
 A task's result waits there for any file, and so does whatever follows the closing of one.
 
-A worker that dies leaves its appends holding the mark, so that its replay finds them made. If a disk takes 10 s over a job, those let go too, their work items count as late, and the drivers are told.
+A worker that dies leaves its appends holding the mark, so that its replay finds them made. If the disk takes a second over a job, those let go too, and their work items count as late. After 10 s the drivers are told.
 
 **Cost.** On a data disk, a call or a reply that follows an append waits for a save and the write, as all did in 0.2.0. So does a turn from a log on that disk to one on another. The main job's trace is in `/dev/shm`, so it pays only as a task ends just after an append.
 

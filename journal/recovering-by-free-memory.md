@@ -8,13 +8,14 @@
 | Start no worker while memory is short | Not built. Tasks that would free memory need workers too, and the actors would stay on the full node |
 | Count the recoveries that are under way | Not built. A replay may be long, or wait for another actor |
 | One start a second for each 128 MB that is spare, and a trial every 2 s | Three workers were killed in the test. Which of the two numbers was to blame was not traced |
-| **One for each 256 MB, and a trial every 10 s** | None was killed |
+| One for each 256 MB beyond an eighth, and a trial every 10 s | None was killed. But machines with 330 MB free took one actor of 12 MB a minute ([M7311](bugs/M7311-nearly-full-survivors-take-one-actor-a-minute.md)) |
+| **Rounds that learn what the actors take** | Both tests pass |
 
-**Decision.** Four times a second a node looks at what its machine has free beyond an eighth, or 2 GB. That sets how many displaced actors may start in a second.
-With none spare it is *cramped*. It says so in its reports, so it is granted none, and those that wait on it go to a node that has room. After 10 s the drivers are told.
+**Decision.** Four times a second a node looks at what its machine has free beyond a sixteenth, or 1.25 GB. Displaced actors start in rounds of a second. Each is expected to take twice what those before it have taken, and at least 256 MB in the first round, 64 in the second and 16 from then on. With 512 MB to spare, one always may.
+With no room for one it is *cramped*. It says so in its reports, so it is granted none, and those that wait on it go to a node that has room. After 10 s the drivers are told.
 
 A cramped node still tries one actor every 10 s, or every minute while a machine is missing. Its memory may be another program's, and the actor may fit. If not, [a worker is killed](bugs/M7304-kernel-kills-a-node-before-its-workers.md), and the actor pauses as before.
 
-**Cost.** A machine with 4 GB free recovers about twelve actors a second. One with 100 GB is not slowed.
+**Cost.** A machine with 4 GB free recovers about fourteen actors in the first second. One with 100 GB is not slowed.
 
-**Left.** Recovered tasks are not counted. Nodes that share a machine each count on the same memory. Actors that are much larger than 256 MB can still overfill a machine within one second.
+**Left.** Recovered tasks are not counted. Nodes that share a machine each count on the same memory. Actors of over 512 MB can still overfill a machine.

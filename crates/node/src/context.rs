@@ -30,7 +30,7 @@ pub(crate) struct Commons {
     pub replays_go_first: bool,
     pub workers_run_ahead: bool,
     pub memory_pressure: MemoryPressure,
-    pub room_for_recoveries: u32,
+    pub room_for_recoveries: Option<u64>,
     pub hook: Option<Hook>,
 }
 
@@ -92,7 +92,7 @@ pub(crate) struct Context<'a> {
     pub replays_go_first: bool,
     pub workers_run_ahead: bool,
     memory_pressure: MemoryPressure,
-    pub room_for_recoveries: u32,
+    pub room_for_recoveries: Option<u64>,
     pub hook: &'a Option<Hook>,
 }
 

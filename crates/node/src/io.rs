@@ -52,8 +52,8 @@ pub enum Input {
     DiskSpace(DiskSpace),
     /// Whenever it changes.
     MemoryPressure(MemoryPressure),
-    /// Now and then: for how many recovered actors of a usual size the machine has memory to spare.
-    RoomForRecoveries(u32),
+    /// Now and then: how many bytes of the machine's memory recovered actors may take.
+    RoomForRecoveries(u64),
     /// Now and then: how much of its busy cores' time the machine's hypervisor has lately given to others.
     Steal {
         percent: u8,

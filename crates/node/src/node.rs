@@ -75,7 +75,7 @@ impl Node {
             usage_reporter: UsageReporter::default(),
             commons: Commons {
                 memory_pressure: Default::default(),
-                room_for_recoveries: u32::MAX,
+                room_for_recoveries: None,
                 view: None,
                 freshness: Default::default(),
                 copies: copies.successor_of(watermarks.incarnations()),
@@ -124,7 +124,7 @@ impl Node {
                 disks.handle_measured(now, outbox.me, space, copies);
             }
             Input::MemoryPressure(pressure) => self.commons.memory_pressure = pressure,
-            Input::RoomForRecoveries(places) => self.commons.room_for_recoveries = places,
+            Input::RoomForRecoveries(spare_bytes) => self.commons.room_for_recoveries = Some(spare_bytes),
             Input::Steal { percent } => {
                 self.with_shard(now, self.commons.outbox.me.node.shard(), |shard, _| shard.handle_steal(percent))
             }

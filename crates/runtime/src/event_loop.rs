@@ -426,7 +426,7 @@ impl<C: Core> EventLoop<C> {
             .poll(now, &self.blobs)
             .into_iter()
             .for_each(|pressure| self.inbox.push(Input::MemoryPressure(pressure)));
-        self.memory.poll_room(now).into_iter().for_each(|places| self.inbox.push(Input::RoomForRecoveries(places)));
+        self.memory.poll_room(now).into_iter().for_each(|room| self.inbox.push(Input::RoomForRecoveries(room)));
         self.steal.poll(now).into_iter().for_each(|percent| self.inbox.push(Input::Steal { percent }));
         self.peers.receive(now, &mut self.inbox);
         self.sessions.receive(now, &self.blobs, &mut self.inbox);

@@ -1,5 +1,4 @@
-# Bug O7602: open.
-# Symptom: "got ('failed'"
+# Bug O7602: fixed.
 """Something else leaves the cluster's disk with 50 MB for 20 s. A job that only waits, prints and exits with 0
 meanwhile runs to its last line, and is then listed as `failed (1)` for good. Its end is dated at its last print
 before the disk filled. Right: it has ended with 0, at the time that it did. The control leaves the disk alone.

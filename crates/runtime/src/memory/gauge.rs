@@ -25,11 +25,10 @@ const MIN_BUDGET_BYTES: u64 = 48 << 20;
 const KEPT_FREE_RATIO: u64 = 6;
 /// A swap file of up to this size is no reason to slow anybody.
 const TRIFLING_SWAP_BYTES: u64 = 512 << 20;
-/// Recovered actors leave one part in this many free, or else this much. Each is given this much, since what it
-/// takes may be slow to show.
-const RECOVERY_RESERVE_RATIO: u64 = 8;
-const MOST_RECOVERY_RESERVE_BYTES: u64 = 2 << 30;
-const RECOVERY_BYTES: u64 = 256 << 20;
+/// Recovered actors leave one part in this many free, or else this much. That is a little more than is left when a worker
+/// is killed for lack of memory.
+const RECOVERY_RESERVE_RATIO: u64 = 16;
+const MOST_RECOVERY_RESERVE_BYTES: u64 = 1_280 << 20;
 const ROOM_GAP: Duration = Duration::from_millis(250);
 /// Programs are taken to fill a machine's memory no faster than this.
 const FASTEST_BYTES_PER_US: u128 = 32_000;
@@ -70,12 +69,12 @@ impl Gauge {
         (std::mem::replace(&mut self.pressure, pressure) != pressure).then_some(pressure)
     }
 
-    /// Now and then, how many actors could be recovered here.
-    pub fn poll_room(&mut self, now: Time) -> Option<u32> {
+    /// Now and then, how many bytes recovered actors may take.
+    pub fn poll_room(&mut self, now: Time) -> Option<u64> {
         (self.room_at <= now).then(|| self.room_at = now + ROOM_GAP)?;
         let usage = memory::usage()?;
         let reserve_bytes = (usage.all_bytes / RECOVERY_RESERVE_RATIO).min(MOST_RECOVERY_RESERVE_BYTES);
-        usage.free_bytes().saturating_sub(reserve_bytes).div_ceil(RECOVERY_BYTES).try_into().ok()
+        Some(usage.free_bytes().saturating_sub(reserve_bytes))
     }
 
     fn measure(&self, blobs: &Blobs) -> Option<MemoryPressure> {

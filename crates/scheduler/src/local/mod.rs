@@ -213,9 +213,9 @@ impl Local {
         self.is_full() && self.crowd.cores <= MOST_CORES_FOR_BATCHES
     }
 
-    /// Tells for how many displaced actors the machine has memory to spare.
-    pub fn set_room_for_recoveries(&mut self, places: u32) {
-        self.recoveries.set_places(places);
+    /// Tells how much of the machine's memory displaced actors may take.
+    pub fn set_room_for_recoveries(&mut self, spare_bytes: u64) {
+        self.recoveries.set_spare_bytes(spare_bytes);
     }
 
     /// Whether the machine's memory keeps displaced actors waiting, here or elsewhere.

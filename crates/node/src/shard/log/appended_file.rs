@@ -23,6 +23,8 @@ const MAX_STALL: Duration = Duration::from_secs(30);
 const UNREACHABLE_PAUSE: Duration = Duration::from_secs(5);
 /// A disk that takes longer over a job *hangs*.
 const MAX_JOB_TIME: Duration = Duration::from_secs(10);
+/// It counts as hanging this soon if the log is held for a dead worker's appends.
+const SLOW_JOB_TIME: Duration = Duration::from_secs(1);
 const EIO: i32 = 5;
 
 #[derive(Default)]
@@ -42,11 +44,12 @@ pub(super) struct File {
     was_settled: bool,
     /// Of the job that is under way.
     hangs_at: Option<Time>,
+    slows_at: Option<Time>,
     is_busy: bool,
     /// Its disk has not answered a job, which may be another file's.
     is_hung: bool,
-    /// As its last write was told.
-    is_steady: bool,
+    /// Once a write has succeeded.
+    is_steady: Option<bool>,
     is_syncing: bool,
     has_failed_sync: bool,
     /// Why those that are kept could not be written.
@@ -144,7 +147,7 @@ impl File {
         // In a doubt, only an error or a hang makes its work item late.
         let may_hold = match self.doubt {
             Some(_) => self.errno.is_none() && !self.is_hung,
-            None => self.is_steady && self.is_sound(),
+            None => self.is_steady == Some(true) && self.is_sound(),
         };
         let holds = (is_deferred && may_hold).then_some(first);
         match &mut self.doubt {
@@ -200,15 +203,15 @@ impl File {
         let id = target.file;
         match outcome {
             AppendOutcome::Synced(_) | AppendOutcome::SyncFailed => self.is_syncing = false,
-            _ => (self.is_busy, self.hangs_at) = Default::default(),
+            _ => (self.is_busy, self.hangs_at, self.slows_at) = Default::default(),
         }
         match outcome {
             AppendOutcome::Written { position, size_bytes, errno, is_steady } => {
                 self.place(cx, shard_log, runs, id, position, size_bytes);
-                (self.errno, self.is_steady) = (None, is_steady);
+                (self.errno, self.is_steady) = (None, errno.map_or(Some(is_steady), |_| self.is_steady));
                 match errno {
                     Some(errno) => {
-                        if self.is_overtaken(shard_log, runs, id) {
+                        if self.may_be_overtaken() && self.is_overtaken(shard_log, runs, id) {
                             self.stall_ends_at.get_or_insert(cx.now + MAX_STALL);
                         }
                         self.fail(cx, shard_log, runs, id, errno)
@@ -253,7 +256,8 @@ impl File {
 
     /// Returns a warning if its job has just taken too long.
     pub fn poll_hang(&mut self, now: Time, shard_log: &ShardLog, id: FileId) -> Option<String> {
-        self.hangs_at.take_if(|at| *at <= now).filter(|_| !self.is_hung)?;
+        self.slows_at.take_if(|at| *at <= now);
+        self.hangs_at.take_if(|at| *at <= now)?;
         Some(format!(
             "The disk of {} has not answered for {} s. Work that appends to files there waits until it does.",
             String::from_utf8_lossy(&listed(shard_log, id).path),
@@ -261,12 +265,26 @@ impl File {
         ))
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.is_busy && self.slows_at.is_none()
+    }
+
+    /// Whether it holds the log only so that a replay finds a dead worker's appends made.
+    pub fn holds_for_replay(&self) -> bool {
+        !self.may_be_overtaken() && self.doubt.is_none() && self.holds().is_some()
+    }
+
+    /// An earlier primary may have found it steady.
+    fn may_be_overtaken(&self) -> bool {
+        self.is_steady != Some(false)
+    }
+
     /// From now on its appends hold up only the work that made them, unless some of that has gone on already.
     pub fn hang(&mut self, cx: &mut Context, shard_log: &mut ShardLog, runs: &Runs, id: FileId) {
         self.is_hung = true;
         if self.doubt.is_some() {
             self.give_back_doubted(cx, shard_log, id);
-        } else if !self.is_overtaken(shard_log, runs, id) {
+        } else if !(self.may_be_overtaken() && self.is_overtaken(shard_log, runs, id)) {
             self.unwritten.iter_mut().for_each(|it| it.holds = None);
         }
     }
@@ -287,7 +305,13 @@ impl File {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.paused_until, self.kept_open_until, self.hangs_at, self.sync_at.filter(|_| !self.is_syncing)])
+        earliest([
+            self.paused_until,
+            self.kept_open_until,
+            self.slows_at,
+            self.hangs_at,
+            self.sync_at.filter(|_| !self.is_syncing),
+        ])
     }
 
     /// Whether something is in the log that came after one of those which hold that.
@@ -466,7 +490,8 @@ impl File {
         } else {
             (is_idle && copied.saved >= self.last_record).then_some(AppendWork::Close)?
         };
-        (self.is_busy, self.hangs_at) = (true, Some(cx.now + MAX_JOB_TIME));
+        (self.is_busy, self.hangs_at, self.slows_at) =
+            (true, Some(cx.now + MAX_JOB_TIME), Some(cx.now + SLOW_JOB_TIME));
         Some(work)
     }
 

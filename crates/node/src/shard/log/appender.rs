@@ -232,15 +232,21 @@ impl Appender {
         std::mem::take(&mut self.held_back).into_iter().for_each(|it| shard_log.retry(Waiter::Session(it)));
     }
 
-    /// Returns a warning for each disk that has come to hang. Call it ahead of the shard's agenda, to which it may add.
+    /// Returns a warning for each file whose disk has come to hang. Call it ahead of the shard's agenda, to which it may add.
     pub fn poll_hang(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<String> {
-        let (device, warning) =
-            self.files.iter_mut().find_map(|(id, it)| Some((id.device(), it.poll_hang(cx.now, shard_log, *id)?)))?;
-        for (id, file) in self.files.iter_mut().filter(|(id, _)| id.device() == device) {
-            file.hang(cx, shard_log, &self.runs, *id);
+        let hung =
+            self.files.iter_mut().find_map(|(id, it)| Some((id.device(), it.poll_hang(cx.now, shard_log, *id)?)));
+        let mut devices =
+            BTreeSet::from_iter(self.files.iter().filter(|(_, it)| it.is_slow()).map(|(id, _)| id.device()));
+        devices.retain(|device| self.files.iter().any(|(id, it)| id.device() == *device && it.holds_for_replay()));
+        devices.extend(hung.as_ref().map(|(device, _)| *device));
+        if !devices.is_empty() {
+            for (id, file) in self.files.iter_mut().filter(|(id, _)| devices.contains(&id.device())) {
+                file.hang(cx, shard_log, &self.runs, *id);
+            }
+            self.release(shard_log);
         }
-        self.release(shard_log);
-        Some(warning)
+        hung.map(|(_, warning)| warning)
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {

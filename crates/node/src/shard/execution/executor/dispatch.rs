@@ -44,7 +44,7 @@ impl Executor {
                 false => self.checkpoints.withdraw(actor),
             }
         }
-        self.worker_pool.local.set_room_for_recoveries(cx.room_for_recoveries);
+        cx.room_for_recoveries.inspect(|it| self.worker_pool.local.set_room_for_recoveries(*it));
         let mut waiting = self.worker_pool.take_unstaffed().into_iter();
         while let Some(work_item) = waiting.next().or_else(|| self.worker_pool.start_next(cx.now, shard_log)) {
             if !self.staff(cx, shard_log, blob_replicator, work_item) {
