@@ -19,6 +19,8 @@ A checkpoint that is taken amid such a replay says so, and counts as one from el
 
 **Logs** are the exception, since others may have lines there. One stays in place if it is *plain*: the work made it, has only appended to it, and had not used its name before. Such a file has one name and one history, so a count of its bytes means something. Any other use takes an attribute away first, and from then on the log is a file like the rest.
 
+So does a file or a folder that was first made on this disk after the move, under a new name, and that nothing has been copied or moved from. Its changes are passed over, since others may have written to it too (`replay/file_marks.py`).
+
 ## Options
 
 | Question | Weighed or tried | Chosen |
@@ -32,6 +34,7 @@ A checkpoint that is taken amid such a replay says so, and counts as one from el
 ## Wrong guesses
 
 - **That a folder which passes for another disk has none of the work's live files.** One that is mounted from another place has them all. A log that only commands had appended to was set aside, with an outsider's line (`disks/remounted_folder_loses_appended_lines.py`). Those are plain logs too now.
+- **That a rebuilt volume can be rebuilt whole.** A database that the actor had made there lost a task's row at the next crash (`sqlite/crash_after_move_drops_others_rows.py`). Hence the second exception. What others write to a file from *before* the move is still set aside with it, until the next checkpoint.
 - **That what is made again is synced by its name.** A folder that the replay went on to rename was not, and a power cut after the next checkpoint emptied its file. That checkpoint now syncs all that it carries.
 
 ## What it costs

@@ -26,6 +26,7 @@ from upwell._worker.replay import (
     contents,
     contested_files,
     disks,
+    file_marks,
     logs,
     lost_folders,
     made,
@@ -476,7 +477,7 @@ class _Restore:
         for path, draft in self.drafts.items():
             owned.mark(draft, self._saved.work_item, path)
             if path in self.plain_logs:
-                owned.mark_as_plain_log(draft, path)
+                file_marks.put(file_marks.PLAIN_LOG, draft, path)
             disks.flush(draft)
         for path in (*self.drafts, *self._links):
             self._name(path, self.drafts[self._links.get(path, path)])

@@ -23,15 +23,13 @@ from typing import Any
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import OwnFiles, Recorder
-from upwell._worker.replay import children, disks, volumes
+from upwell._worker.replay import children, disks, file_marks, volumes
 
 JOURNAL_SUFFIXES = "-journal", "-wal", "-shm"
 """SQLite finds these by its database's name, and would apply them to any file that had that."""
 _SQLITE = b"SQLite format 3\0"
 _MAX_ADOPTED_BYTES = 32 << 20
 _MAKER = "user.upwell.maker"
-_PLAIN_LOG = "user.upwell.log"
-"""An attribute with the file's inode and path: see `plain_logs`."""
 _MAX_STEM_BYTES = 200
 _MAX_FOLDERS = 4096
 _MARKED_LINKS = 17
@@ -254,6 +252,7 @@ def note_birth(path: str, token: int, *, is_logged: bool) -> None:
     """Once the work item has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
     folder = os.path.dirname(place := disks.place_of(path))
     if not is_logged:
+        _note_new_here(place)
         if folder in disks.temporary_folders() or disks.working_copy_with(place):
             with unrecorded():
                 born_ns = disks.birth_of(path) or time.time_ns()
@@ -307,24 +306,33 @@ def note_new_log(place: str, *, is_there: bool) -> None:
         plain_logs.add(place)
         with unrecorded():
             if is_there and disks.disk_of(place) and not was_plain_log(place):  # A mark changes its `ctime`.
-                mark_as_plain_log(place, place)
-
-
-def mark_as_plain_log(path: str, place: str) -> None:
-    """It is for the `place` that the file is to have."""
-    with contextlib.suppress(OSError):
-        os.setxattr(path, _PLAIN_LOG, _log_mark_of(path, place))
+                file_marks.put(file_marks.PLAIN_LOG, place)
 
 
 def was_plain_log(place: str) -> bool:
     """To the attempt that has last used it."""
-    with contextlib.suppress(OSError):
-        return os.getxattr(place, _PLAIN_LOG, follow_symlinks=False) == _log_mark_of(place, place)
-    return False
+    return file_marks.has(file_marks.PLAIN_LOG, place)
 
 
-def _log_mark_of(path: str, place: str) -> bytes:
-    return b"%x" % zlib.crc32(os.fsencode(place), os.lstat(path).st_ino & 0xFFFFFFFF)
+def _note_new_here(place: str) -> None:
+    """The work item has just made it, for the first time."""
+    with unrecorded():
+        if volumes.has_rebuilt() and volumes.is_rebuilt(disks.disk_of(place)):
+            is_unused = not (has(place) or _nearest(place, _handled) or is_marked(place, work_item_name()))
+            file_marks.put(file_marks.NEW_HERE, place) if is_unused else None
+
+
+def note_dependence(place: str) -> None:
+    """Ahead of a change that a replay could not make again without all that is there, as it then was."""
+    if volumes.has_rebuilt():
+        with unrecorded():
+            for each in _all_within(place):
+                file_marks.remove(file_marks.NEW_HERE, each)
+
+
+def _is_left_in_place(place: str) -> bool:
+    database = place.rpartition("-")[0] if place.endswith(JOURNAL_SUFFIXES) else place
+    return was_plain_log(place) or file_marks.has(file_marks.NEW_HERE, database)
 
 
 def note_handling(place: str, *, is_done: bool = False, is_changed: bool = True) -> None:
@@ -338,8 +346,8 @@ def note_handling(place: str, *, is_done: bool = False, is_changed: bool = True)
     is_folder = (appended or plain_logs) and (disks.is_folder(place) or not disks.exists(place))
     for log in [place, *(it for it in (plain_logs.union(appended) if is_folder else ()) if it.startswith(place + "/"))]:
         if log in plain_logs and not is_done:
-            with unrecorded(), contextlib.suppress(OSError):
-                os.removexattr(log, _PLAIN_LOG)
+            with unrecorded():
+                file_marks.remove(file_marks.PLAIN_LOG, log)
         plain_logs.discard(log)
         if is_changed:
             appended.pop(log, None)
@@ -392,6 +400,8 @@ def is_lost(path: str, disk: disks.Disk) -> bool:
             _sweep(os.path.dirname(disks.place_of(find(path))), name)
         if lost := may_be_lost(path, disk):
             volumes.prepare_change(here, name)
+            if is_foreign and volumes.has_rebuilt():  # It has been used elsewhere since.
+                file_marks.remove(file_marks.NEW_HERE, disks.place_of(path))
     return lost
 
 
@@ -402,7 +412,11 @@ def is_lost_to_child(path: str, disk: disks.Disk) -> bool:
 
 def may_be_lost(path: str, disk: disks.Disk) -> bool:
     """The same for a mere look."""
-    if is_rebuilt(path) or disks.is_lost(path, disk):
+    if disks.is_lost(path, disk):
+        return True
+    if volumes.has_rebuilt() and file_marks.has(file_marks.NEW_HERE, disks.place_of(path)):
+        return False
+    if is_rebuilt(path):
         return True
     if not (starts_over and disk and (volumes.is_rebuilt(disks.disk_of(path)) or _has_rebuilt_on(disk))):
         return False
@@ -425,7 +439,7 @@ def _sweep(folder: str, work_item: str, own_folders: tuple[str, ...] = ()) -> No
             is_by_name = disks.is_folder(path) or not _has_other_names(path)
             if not is_marked(path, work_item, by_name=is_by_name) or has(path) or _is_by_new_child(path):
                 continue
-            if is_all_marked(path, work_item) and not any(map(was_plain_log, _all_within(path))):
+            if is_all_marked(path, work_item) and not any(map(_is_left_in_place, _all_within(path))):
                 set_aside(path, work_item, own_folders)
             elif disks.is_folder(path):
                 _sweep(path, work_item, (*own_folders, path))

@@ -67,6 +67,10 @@ def reset() -> None:
         noted.clear()
 
 
+def has_rebuilt() -> bool:
+    return any(it.is_rebuilt for it in list(_volumes.values()))
+
+
 def is_rebuilt(disk: disks.Disk) -> bool:
     return disk in _volumes and _volumes[disk].is_rebuilt
 

@@ -106,6 +106,15 @@ def _logs() -> list[_File]:
     return [it for it in _opened(os.O_WRONLY) if it.flags & os.O_APPEND and it.status.st_nlink and _is_recorded(it)]
 
 
+def _spools() -> list[_File]:
+    """The descriptors of a file that has no name, and that several handles have open."""
+    users = [it for it in map(handles.find, list(handles.by_descriptor)) if it and it.has_nameless_file()]
+    inodes = collections.Counter(it.inode for it in users)
+    descriptors = {it.descriptor for it in users if inodes[it.inode] > 1}
+    modes = (os.O_RDONLY, os.O_WRONLY, os.O_RDWR) if descriptors else ()
+    return [it for access in modes for it in _opened(access) if it.descriptor in descriptors]
+
+
 def _is_recorded(file: _File) -> bool:
     return handles.find(file.descriptor) is not None and not locked_files.locks_of(file.descriptor)
 
@@ -184,6 +193,7 @@ class OpenFiles:
             if thread.run is None or actor.is_replying or self.doomed is not None:
                 gone = {it.path for it in (*removed, *shared)}
                 self.maps = {path: size for path, size in mapped.items() if path not in gone}
+        shared += [it for it in _spools() if it.descriptor not in [each.descriptor for each in (*shared, *removed)]]
         self.removed_files = [it.status.st_ino for it in shared]
         self.identities = {path: Identity.of(path) for path in self.maps}
         self.removed_maps, held = [it.path for it in removed], [it for it in held if it not in removed + shared]

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.recording import Exemption, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
-from upwell._worker.effects.files import copies, exclusive_files, folders, handles, questions, rewrites
+from upwell._worker.effects.files import copies, exclusive_files, folders, handles, nameless, questions, rewrites
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import disks, entropy, logs, lost_folders, made, markers, outside, owned, rebuilding
@@ -100,6 +100,7 @@ class _Done(NamedTuple):
 
 
 def install() -> None:
+    sites.replace(shutil, "_copyxattr", copies.copy_attributes)
     questions.replace_all(_CHANGES, _changing)
     if hasattr(tempfile, "_rmtree"):  # Debian's has kept the real one.
         tempfile._rmtree = shutil.rmtree
@@ -262,6 +263,8 @@ class _Change:
             self._follow_displacements(is_logged=request.is_logged)
         if not request.is_logged:
             self._note_handling(is_done=False)
+        losing = self._path if self._name in (*_REMOVERS, *_MOVERS) and self._name != "rmdir" else None
+        kept = nameless.keep(losing, is_logged=request.is_logged) if losing else []
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
         if done.token:
             for folder in request.intent.missing_folders:
@@ -273,6 +276,7 @@ class _Change:
         is_lost = request.is_logged and owned.is_lost(self._path, done.disk)
         if self._name in _INTO_FOLDERS and target:
             owned.note_handling(disks.real_path(target), is_done=request.is_logged and not is_lost)
+            owned.note_dependence(disks.real_path(target)) if not request.is_logged else None
         if request.is_logged:
             self._note_handling(is_done=not is_lost)
             entered = self._removed and self._is_move and target and _working_folder_after(self._removed, target)
@@ -294,6 +298,7 @@ class _Change:
                 handles.note_replacement(owned.find(target), self._removed)
             handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
             owned.note_move(self._removed, None)
+            nameless.share(kept)
         elif handles.by_descriptor and (source := self._linked()):
             handles.note_link(owned.find(source), self._path)
         return done.value
@@ -305,6 +310,11 @@ class _Change:
         return folders.path_in(self._act.keywords.get("src_dir_fd"), original)
 
     def _note_handling(self, *, is_done: bool) -> None:
+        if not is_done:
+            for path in filter(None, (self._original, self._linked(), self._removed if self._is_move else None)):
+                owned.note_dependence(disks.real_path(path))
+            if self._name in _WRITERS and self._name not in _INTO_FOLDERS:
+                owned.note_dependence(disks.real_path(self._path))
         if source := self._original or self._linked():
             owned.note_handling(disks.real_path(source), is_done=is_done, is_changed=not self._original)
         if self._removed:

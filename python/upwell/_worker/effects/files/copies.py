@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import functools
 import os
 import pickle
@@ -10,7 +11,7 @@ import shutil
 import stat
 import zlib
 from collections.abc import Collection, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder
@@ -140,6 +141,25 @@ def put_back_products(whole: bytes, lost: Collection[str]) -> None:
     for path, parts in pickle.loads(whole).items():
         if path in lost:
             rebuilding.persist(path, functools.partial(put, path, parts))
+
+
+def copy_attributes(src: Any, dst: Any, *, follow_symlinks: bool = True) -> None:
+    """For `shutil`. Ours say which file it is and whose, so they must neither pass to a copy nor replace its own."""
+    with _tolerating(errno.ENOTSUP, errno.ENODATA, errno.EINVAL):
+        for name in os.listxattr(src, follow_symlinks=follow_symlinks):
+            with _tolerating(errno.ENOTSUP, errno.ENODATA, errno.EINVAL, errno.EPERM, errno.EACCES):
+                if not name.startswith("user.upwell."):
+                    value = os.getxattr(src, name, follow_symlinks=follow_symlinks)
+                    os.setxattr(dst, name, value, follow_symlinks=follow_symlinks)
+
+
+@contextlib.contextmanager
+def _tolerating(*numbers: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in numbers:
+            raise
 
 
 def remove(path: str) -> None:

@@ -197,7 +197,7 @@ def path_of(descriptor: int) -> str | None:
     return None
 
 
-def _is_within(path: str, top: str) -> bool:
+def is_within(path: str, top: str) -> bool:
     return (path + os.sep).startswith(top + os.sep)
 
 
@@ -205,13 +205,13 @@ def note_move(source: str, target: str | None) -> None:
     """The step has moved a file or a folder, or removed it."""
 
     def moved(path: str) -> str | None:
-        return target and target + path[len(source) :] if _is_within(path, source) else path
+        return target and target + path[len(source) :] if is_within(path, source) else path
 
     if by_descriptor:
         source, target = disks.place_of(source), target and disks.place_of(target)
     for handle in list(by_descriptor.values()):
         handle.links = [it for it in map(moved, handle.links) if it]
-        if handle.path and _is_within(handle.path, source):
+        if handle.path and is_within(handle.path, source):
             handle.end_run()
             handle.follow_move(moved(handle.path))
 
@@ -244,7 +244,7 @@ def leave_scratch(path: str, *, is_move: bool) -> None:
     if by_descriptor and disks.remade():
         top = disks.place_of(path)
         for handle in list(by_descriptor.values()):
-            if handle.is_lost and handle.path and _is_within(handle.path, top) and disks.is_remade(handle.path):
+            if handle.is_lost and handle.path and is_within(handle.path, top) and disks.is_remade(handle.path):
                 handle.leave_scratch(is_move=is_move)
 
 
@@ -410,6 +410,8 @@ class Handle:
     def _check_file(self, position: int | None) -> None:
         """A restore has opened whatever has the path, or has made a file there."""
         self.path, self._disk = self.path and owned.find(self.path), None
+        if self.has_nameless_file():  # The image has it as it was.
+            self.is_lost = self._is_writable and not self._is_orphan
         if not (self._is_real and self.identity and self.path) or self._is_orphan or disks.is_debugging():
             return
         if owned.is_rebuilt(self.path) or not self.identity.holds_near(self.path):
@@ -1069,6 +1071,22 @@ class Handle:
         last, self._last_path = self._last_path or "", None
         if self.identity and self.identity.holds_near(last):
             self.path = self.identity.find_near(last, self._resembles)
+
+    def needs_contents(self, *, is_alone: bool) -> bool:
+        """Whether a replay could not give it all that it may go on to read, if its file were removed now."""
+        is_kept = self._is_author or self._is_copy or self._kept is not None
+        return self._is_readable and not (is_alone and (is_kept or self._is_exposed))
+
+    def has_nameless_file(self) -> bool:
+        return self._is_real and self.path is None and not fstat(self.descriptor).st_nlink
+
+    def take_nameless(self, link: str) -> None:
+        """A file that has all that was written up to here, and is given whatever follows."""
+        with unrecorded(), io.FileIO(open_for_real(link, self._flags & (os.O_ACCMODE | os.O_APPEND))) as file:
+            self._take(file.fileno(), is_real=True)
+        self._unsure.clear()
+        self.path = self.identity = self._last_path = self._kept = None
+        self.is_lost, self._is_orphan = self._is_writable, False
 
     def leave_scratch(self, *, is_move: bool) -> None:
         """Its real file lives on, if it has been moved or has another name."""

@@ -84,7 +84,7 @@ class LoggedWriter(Handle):
         if not self.is_lost and not self._is_on_another(past.disk):
             return False
         if owned.is_log(self._flags):
-            return self.path is not None
+            return self.path is not None or self.has_nameless_file()
         if not self.is_lost:
             if not owned.has(self.path or ""):
                 return False
@@ -110,7 +110,7 @@ class LoggedWriter(Handle):
 
     def _write_again(self, data: Any, logged_bytes: int) -> int:
         """The log has it, with that size."""
-        if self._is_redone and not owned.is_log(self._flags):
+        if self._is_redone and not (owned.is_log(self._flags) and self.path):
             self._note_sample(self.tell(), data)
             return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
         assert self._last

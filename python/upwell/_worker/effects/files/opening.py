@@ -322,7 +322,7 @@ def open_descriptor(
         handles.sync_appends(path)
     if flags & os.O_ACCMODE:
         Nondeterminism.cover_if_watched(path)
-    if flags & os.O_ACCMODE and not owned.is_log(flags) and owned.plain_logs:
+    if flags & os.O_ACCMODE and not owned.is_log(flags) and owned.plain_logs and disks.exists(path):
         owned.note_handling(disks.real_path(path))
     if flags & os.O_TRUNC:
         owned.release(path)

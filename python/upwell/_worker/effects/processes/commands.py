@@ -274,6 +274,8 @@ class _Watch:
 
 def _note_changes(trace: _Trace, *, is_logged: bool) -> None:
     for path, _ in trace.changed:
+        if not is_logged and not disks.is_folder(path):
+            owned.note_dependence(path)
         if path not in trace.logs and not disks.is_folder(path):
             owned.note_handling(path, is_done=is_logged)
         elif path in trace.logs and path in trace.made:

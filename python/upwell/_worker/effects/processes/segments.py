@@ -19,7 +19,7 @@ from typing import Any
 from upwell._core import attached_segments, procfs
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ProtectedMaps, memory_file
+from upwell._native import Nondeterminism, ProtectedMaps, memory_file
 from upwell._worker.effects.files import maps
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import children, disks, owned
@@ -195,7 +195,8 @@ def warn_of_move(path: str) -> None:
 def tracker() -> tuple[int, bytes] | None:
     """The process that will remove this one's segments when it ends, and when that began."""
     module = sys.modules.get("multiprocessing.resource_tracker")
-    pid = module._resource_tracker._pid if module else None
+    known = module._resource_tracker._pid if module else None
+    pid = known and Nondeterminism.present_child(known)  # A restore has given it another.
     return (pid, began) if pid and (began := _beginning_of(pid)) else None
 
 
