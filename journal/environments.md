@@ -72,5 +72,5 @@ Having a scout retry would leave a lock that nothing durable holds. So whoever s
 
 ## Left
 
-A `py_executable` whose Python has a new folder each time, as `uv run --isolated` has, gets no snapshots. `upwell replay` puts the packages first on the path of its own Python, so a NumPy among them is not used. There is no `conda`.
+A `py_executable` whose Python has a new folder each time, as `uv run --isolated` has, gets no snapshots. `upwell replay` puts the packages first on the path of its own Python, and only then loads NumPy. There is no `conda`.
 A package that is the node's own is known by its version alone. An editable package lacks the files of its project that lie outside its packages' folders.

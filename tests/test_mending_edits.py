@@ -4,9 +4,9 @@ import textwrap
 
 import pytest
 
-from upwell._commands.edits.carrying_over import obstacles_to
-from upwell._commands.edits.uses import Progress
+from upwell._commands.carrying_over import obstacles_to
 from upwell._core import pauses
+from upwell._worker.steps.uses import Progress
 
 SCRIPT = """\
     import numpy as np, ray, lab
@@ -147,7 +147,7 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
         ("step(self):\n        return self.rate", "step(self, batch): pass", "Learner.step: its callers keep"),
         ("num_cpus=1", "num_cpus=2", "Learner: its decorators"),
         ("class Learner:", "class Learner(Base):", "Learner: its instances keep"),
-        ("RATE = 0.1", "RATE = 0.2", "RATE: it is used by __init__, which has run already"),
+        ("RATE = 0.1", "RATE = 0.2", "RATE: it is used by Learner.__init__, which has run already"),
         ("settings = parse()", "settings = parse(1)", "job.py:3: the script's own statements"),
         ("RATE = 0.1", "RATE = 0.1\nclass Other: pass", "Other: a script can gain plain functions"),
         ('"late"', '"later"', "last: the script may be yet to define it"),
@@ -171,10 +171,14 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
         ("yield 19", "yield 0", "batches: the generator that it makes"),
         ("size: int = 21", "size: int = 0", "Settings.size: its decorator or its base"),
         ("count = 23", "count = 0", "count: the job may have changed"),
-        ("self.at = 24", "self.at = 0", "World.reset: it is used by __init__"),
+        ("self.at = 24", "self.at = 0", "World.reset: it is used by World.__init__"),
         ("return 25", "return 0", "World.serve: it is given to threading.Thread"),
         ("def serve(self): return 26", "pass", "serve: it cannot be taken away"),
-        ("class Reach(World):", "class Reach(World):\n    def reset(self): pass", "reset: it is used by __init__"),
+        (
+            "class Reach(World):",
+            "class Reach(World):\n    def reset(self): pass",
+            "reset: it is used by World.__init__",
+        ),
         ("class Reach(World):", "class Reach(World):\n    def __eq__(self, _): pass", "Reach.__eq__"),
         ("def helper(): return 27", "def helper(): return 27\ndef helper(): pass", "helper: it has been bound already"),
     ],

@@ -482,6 +482,23 @@ def test_a_failed_task_is_replayed_with_its_packages(own_cluster, index):
     assert "fell with walker 1.0" in replayed.stdout + replayed.stderr
 
 
+def test_a_replay_has_the_numpy_of_its_packages(own_cluster, index):
+    real = Path(importlib.import_module("numpy").__file__)
+    relabelled = f"__path__ = [{str(real.parent)!r}]\nVERSION = '0.1'\n{real.read_text()}"
+    index.add("numpy", "0.1", files={"numpy/__init__.py": relabelled})
+
+    @upwell.remote(runtime_env={"pip": ["numpy==0.1"]})
+    def stumble():
+        raise ValueError(f"fell with NumPy {getattr(importlib.import_module('numpy'), 'VERSION', None)}")
+
+    own_cluster.up(1, 1)
+    upwell.init(own_cluster.address)
+    with pytest.raises(ValueError, match=r"NumPy 0\.1") as caught:
+        upwell.get(stumble.remote())
+    replayed = own_cluster.run("replay", str(caught.value).split()[-1], stdin=subprocess.DEVNULL)
+    assert "fell with NumPy 0.1" in replayed.stdout + replayed.stderr
+
+
 def test_a_detached_actor_keeps_its_packages_after_its_driver_and_its_machine_have_gone(machines, index):
     with upwell.init(machines.address, namespace="lab", runtime_env={"pip": ["walker"]}):
         actor = near(machines, 2, Simulator, name="kept", lifetime="detached").remote("walker")

@@ -6,7 +6,7 @@ import textwrap
 import pytest
 
 from support import until, write_files
-from upwell._commands.edits import carrying_over
+from upwell._commands import carrying_over
 from upwell._commands.reentry import holding, places, rewriting
 from upwell._core.process import process
 

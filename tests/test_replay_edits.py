@@ -7,7 +7,10 @@ import sys
 import pytest
 
 FILES = {
-    "helper.py": "RATE = 0\n\ndef divide(by=0):\n    return 1 / by\n\ndef rate():\n    return 1 / RATE\n",
+    "helper.py": "RATE = 0\n\ndef divide(by=0):\n    return 1 / by\n\ndef rate():\n    return 1 / RATE\n"
+    "PACE = 0\ndef paced(by=PACE):\n    return 1 / by\n"
+    "def schedule():\n    return 0.0\nFIRST = schedule()\n"
+    "import functools\n@functools.cache\ndef cached():\n    return False\n",
     "learner.py": """
 import upwell
 import helper
@@ -18,7 +21,13 @@ LIMIT = 0
 class Learner:
     size = 0
     def rest(self):
-        pass
+        helper.cached()
+    def paced(self):
+        return helper.paced()
+    def scheduled(self):
+        return 1 / helper.FIRST
+    def cached(self):
+        return 1 / helper.cached()
     def body(self):
         return 1 / 0
     def variable(self):
@@ -41,10 +50,12 @@ def task():
     return 2 / 0
 
 name, manner, *listing = sys.argv[1:]
-env = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.05"}} if "snapshot" in manner else {}
+is_saved = "snapshot" in manner
+env = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "0.05"}} if is_saved else {}
+env |= {"py_modules": ["helper.py"]} if "py_modules" in manner else {}
 upwell.init(runtime_env=env | ({"working_dir": "."} if "working_dir" in manner else {}))
-learner = Learner.options(name="learner", checkpoint="snapshot" if env else None).remote()
-while env and not any(it["restores_from"] == "snapshot" for it in json.loads(subprocess.check_output(listing))):
+learner = Learner.options(name="learner", checkpoint="snapshot" if is_saved else None).remote()
+while is_saved and not any(it["restores_from"] == "snapshot" for it in json.loads(subprocess.check_output(listing))):
     upwell.get(learner.rest.remote())
 upwell.get(task.remote() if name == "task" else getattr(learner, name).remote())
 """,
@@ -60,6 +71,14 @@ EDITS = {
 }
 CASES = [(name, manner) for name in EDITS for manner in ("plain", "snapshot") if (name, manner) != ("task", "snapshot")]
 CASES += [(name, manner) for name in ("variable", "default") for manner in ("working_dir", "working_dir snapshot")]
+CASES += [("default", "py_modules"), ("default", "py_modules snapshot")]
+KEPT = {
+    "paced": ("helper.py", "PACE = 0", "PACE = 1"),
+    "scheduled": ("helper.py", "return 0.0", "return 1.0"),
+    "cached": ("helper.py", "return False", "return True"),
+}
+"""A snapshot has what came of the old one."""
+CASES += [(name, "snapshot") for name in KEPT]
 
 
 def lines_shown(ended):
@@ -82,12 +101,11 @@ def test_an_edit_is_run(name, manner, own_cluster, tmp_path):
 
     failed = run(sys.executable, "main.py", name, manner, *own_cluster.command_line("list", "actors", "--json"))
     replay = own_cluster.command_line("replay", failed.stderr.split("upwell replay ")[1].split()[0], "--no-debugger")
-    file, old, new = EDITS[name]
+    file, old, new = (EDITS | KEPT)[name]
     (folder / file).write_text("# A line.\n" * 3 + FILES[file])
     unmended = run(*replay)
     assert unmended.returncode == 1
     assert lines_shown(unmended) == lines_shown(failed)
     (folder / file).write_text("# A line.\n" + FILES[file].replace(old, new))
     mended = run(*replay)
-    assert mended.returncode == 0, mended.stderr
-    assert "left out" not in mended.stderr
+    assert (mended.returncode, "left out" in mended.stderr) == (name in KEPT, name in KEPT), mended.stderr

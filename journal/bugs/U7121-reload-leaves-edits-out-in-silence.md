@@ -4,6 +4,6 @@
 
 **Cause.** The check listed the edits that it refused, and every process patched whatever else it was given.
 
-**Fix.** `_commands/edits` accepts only the kinds of edit that are exact, and refuses all else before any process has changed. See [mending](../mending.md#which-edits-are-carried-over). All four are refused. Edited files are not written to the job's unpacked copy, since a replay would read them too early.
+**Fix.** `carrying_over.py` accepts only the kinds of edit that are exact, and refuses all else before any process has changed. See [mending](../mending.md#which-edits-are-carried-over). All four are refused. Edited files are not written to the job's unpacked copy, since a replay would read them too early.
 
 **Test.** `tests/bugs/mending/reload_leaves_edits_out_in_silence.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** The check listed the edits that it refused, and every process patched whatever else it was given.
 
-**Fix.** `_commands/edits` accepts only the kinds of edit that are exact, and refuses all else before any process has changed. See [mending](../mending.md#which-edits-are-carried-over). An edit is followed back through its callers to any wrapper that is not known to call its function each time.
+**Fix.** `carrying_over.py` accepts only the kinds of edit that are exact, and refuses all else before any process has changed. See [mending](../mending.md#which-edits-are-carried-over). An edit is followed back through its callers to any wrapper that is not known to call its function each time.
 
 **Test.** `tests/bugs/mending/reload_misses_a_jitted_function.py`.

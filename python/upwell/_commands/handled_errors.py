@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import Iterable, Iterator
 
 from upwell._core.pauses import Handler
+from upwell._worker.steps.syntax_trees import is_remote, name_of
 
 _ENGINES = "ray", "upwell"
 READERS = {"result", "get_next", "get_next_unordered", "map", "map_unordered", "progress", "as_completed"}
@@ -70,16 +71,6 @@ def _class_names(nodes: list[ast.expr]) -> set[str]:
     parts = [part for node in nodes for part in (node.elts if isinstance(node, ast.Tuple) else [node])]
     names = {name_of(part) for part in parts}
     return names if names and not any(not name or name.isupper() for name in names) else {"Exception"}
-
-
-def name_of(node: ast.expr) -> str:
-    """The last, of a dotted one or of what is called."""
-    node = node.func if isinstance(node, ast.Call) else node
-    return node.attr if isinstance(node, ast.Attribute) else getattr(node, "id", "")
-
-
-def is_remote(node: ast.AST | None) -> bool:
-    return any("remote" in ast.unparse(it) for it in getattr(node, "decorator_list", ()))
 
 
 def _readers_among(nodes: list[ast.AST]) -> set[str]:

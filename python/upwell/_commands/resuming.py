@@ -14,15 +14,15 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import upwell
-from upwell._commands import handled_errors
-from upwell._commands.edits import carrying_over
-from upwell._commands.edits.uses import Progress
+from upwell._commands import carrying_over, handled_errors
 from upwell._commands.projects import Project, Refusal
+from upwell._commands.reentry import places
 from upwell._core import archives, pauses
 from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
 from upwell._core.process import Package, Sources, attached
 from upwell._core.sources import importer, late, layers, ownership
 from upwell._worker.steps.mending import waiting_steps
+from upwell._worker.steps.uses import Progress
 
 _POLL_S = 0.2
 _MAX_DATA_FILES_SHOWN = 5
@@ -138,7 +138,10 @@ def _progress(plan: Plan, notes: Notes, place: Place | None, files: Iterable[str
     originals = {path: original(path) for path, _ in waiters}
     running = frozenset((originals[path], name) for path, name in waiters)
     place = place and place._replace(file=original(place.file))
-    return Progress(running, frozenset(notes.bound()) or None, frozenset(notes.holders()), place)
+    line = (
+        places.block_at(places.scope_of(places.parse(place.source), place.names), place.path)[0].lineno if place else 0
+    )
+    return Progress(running, frozenset(notes.bound()) or None, frozenset(notes.holders()), place, line)
 
 
 class _Places:

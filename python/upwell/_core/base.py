@@ -2,9 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
+import importlib
 import sys
 
 PACKAGES = "cloudpickle", "numpy"
+
+
+def preload_numpy() -> None:
+    with contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
+        importlib.import_module("numpy.random")
 
 
 def versions() -> str:

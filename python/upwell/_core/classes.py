@@ -195,8 +195,11 @@ def _fill_function(function: Any, state: Any) -> None:
 
 
 def _note_arrival(definition: Any) -> None:
-    if process.mender and process.mender.heeded and _reader.source is not None:
-        _reader.arrivals += (definition,)
+    if process.mender and process.mender.heeded:
+        if _reader.source is None:
+            process.mender.mend_arrivals([definition])
+        else:
+            _reader.arrivals += (definition,)
 
 
 def _is_constructors(source: Source) -> bool:

@@ -8,7 +8,6 @@ Workers that need variables of their own are forked by further fork servers: see
 import contextlib
 import faulthandler
 import gc
-import importlib
 import os
 import select
 import signal
@@ -19,6 +18,7 @@ import time
 from typing import NoReturn
 
 from upwell import _launch, _native
+from upwell._core.base import preload_numpy
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._worker.checkpoint.image import limits
 from upwell._worker.checkpoint.pickle import origins
@@ -58,6 +58,8 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     _offer_to_die_first()
     class_ids.make_ids_repeatable()
+    with cores.without_threads():
+        preload_numpy()
     preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
     server_pid, surroundings = os.getpid(), Surroundings()
@@ -155,8 +157,6 @@ def _offer_to_die_first() -> None:
 
 
 def preload() -> None:
-    with cores.without_threads(), contextlib.suppress(Exception):  # It may be absent, or half way through an upgrade.
-        importlib.import_module("numpy.random")
     exits.install()
     leftovers.install()
     terminals.install()

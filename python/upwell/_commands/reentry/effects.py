@@ -12,14 +12,25 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from upwell._commands.handled_errors import name_of
+from upwell._worker.steps.syntax_trees import name_of
 
 _Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 _Variables = Mapping[str, Any]
 _UNKNOWN: Any = object()
 _CHANGING_BUILTINS = {"next", "anext", "setattr", "delattr", "exec", "eval", "input", "open", "breakpoint", "exit"}
 _COMPUTING = {"builtins", "math", "cmath", "statistics", "time", "datetime", "re", "textwrap", "copy", "itertools"}
-_COMPUTING |= {"collections", "functools", "posixpath", "genericpath", "numpy", "scipy", "torch", "jax", "jaxlib"}
+_COMPUTING |= {
+    "collections",
+    "functools",
+    "posixpath",
+    "genericpath",
+    "pathlib",
+    "numpy",
+    "scipy",
+    "torch",
+    "jax",
+    "jaxlib",
+}
 """Their functions only compute, but for those with one of the `_CHANGING` words."""
 _CHANGING = (
     "rand",
@@ -84,7 +95,7 @@ class Effects:
         if not isinstance(name, str):
             return True
         if receiver is not _UNKNOWN and not isinstance(receiver, ModuleType | type):
-            is_known = _package_of(type(receiver)) in _COMPUTING | {"upwell", "pathlib"} or name == "options"
+            is_known = _package_of(type(receiver)) in _COMPUTING | {"upwell"} or name == "options"
             return not (
                 isinstance(receiver, _IMMUTABLE)
                 or (is_known and name in _READING and (name != "get" or isinstance(receiver, Mapping)))

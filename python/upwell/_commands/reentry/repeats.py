@@ -17,10 +17,10 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import upwell
-from upwell._commands.handled_errors import name_of
 from upwell._commands.reentry import places
 from upwell._commands.reentry.effects import Effects, value_of
 from upwell._core.pauses import Deed
+from upwell._worker.steps.syntax_trees import name_of
 from upwell.exceptions import GetTimeoutError, RayTaskError
 
 DONE, LEFT = "_upwell_done", "_upwell_left"

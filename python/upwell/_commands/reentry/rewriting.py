@@ -19,6 +19,7 @@ from upwell._commands import handled_errors
 from upwell._commands.reentry import places, repeats
 from upwell._core.pauses import Path
 from upwell._worker.steps.successors import codes_in
+from upwell._worker.steps.syntax_trees import is_remote, name_of
 
 PREFIX = "_upwell_"
 """Of each name that is added. With a depth, it names the iterator or the `ExitStack` of the block at that depth."""
@@ -93,7 +94,7 @@ def _rewrite_functions(tree: ast.Module, plain: CodeType, but: ast.AST | None = 
         and function.name in drivers
         and function is not but
         and counts[names := places.names_of(nesting)] == 1
-        and not any(map(handled_errors.is_remote, nesting))
+        and not any(map(is_remote, nesting))
         and _can_be_handed_over(function)
     ]
     for function, names in chosen:
@@ -105,7 +106,7 @@ def _drivers_in(tree: ast.Module) -> set[str]:
     """The names of those that submit, get or wait, however indirectly. A `main` is taken to."""
     calls: dict[str, set[str]] = collections.defaultdict(set)
     for *_, it in places.definitions_in(tree):
-        calls[vars(it)["name"]] |= {handled_errors.name_of(node) for node in ast.walk(it) if isinstance(node, ast.Call)}
+        calls[vars(it)["name"]] |= {name_of(node) for node in ast.walk(it) if isinstance(node, ast.Call)}
         if handled_errors.has_get(it):
             calls[vars(it)["name"]].add("remote")
     drivers = {"remote", "wait", "main", *handled_errors.READERS} - {"map"}
@@ -119,14 +120,14 @@ def _can_be_handed_over(function: ast.FunctionDef) -> bool:
     is_special = function.name.startswith("__") and function.name not in ("__init__", "__call__")
     return not is_special and not any(
         isinstance(it, ast.Yield | ast.YieldFrom)
-        or (isinstance(it, ast.Call) and handled_errors.name_of(it) in _LOOKS_AT_ITS_FRAME and not _is_harmless(it))
+        or (isinstance(it, ast.Call) and name_of(it) in _LOOKS_AT_ITS_FRAME and not _is_harmless(it))
         for it in _own_nodes(function)
     )
 
 
 def _is_harmless(call: ast.Call) -> bool:
     """As `vars(settings)` and `model.eval()` are."""
-    return (handled_errors.name_of(call), bool(call.args)) in (("vars", True), ("eval", False))
+    return (name_of(call), bool(call.args)) in (("vars", True), ("eval", False))
 
 
 def _own_nodes(node: ast.AST) -> Iterable[ast.AST]:

@@ -9,7 +9,7 @@ import hashlib
 import signal
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell._core import classes
+from upwell._core import base, classes
 from upwell._core.code import Parcel
 from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
@@ -74,6 +74,8 @@ class Library:
         if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
         loaded.code[2].enter()
+        if process.mender and loaded.own_classes.versions:  # They are as they were sent again.
+            process.mender.mend_arrivals(loaded.definitions)
         if self._surroundings.folders:
             self._surroundings.check_files()
         return loaded
@@ -180,6 +182,8 @@ ENTERING = Library._enter.__code__
 def _unpack_as_edited(parcel: Parcel) -> tuple[Any, list[Any]]:
     from upwell._worker.steps import edits
 
+    with unrecorded():
+        base.preload_numpy()  # Only now, since its `runtime_env` may have another.
     edits.follow_working_dir()
     target, definitions = parcel.unpack()
     edits.apply_to_code(definitions)

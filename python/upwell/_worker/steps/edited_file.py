@@ -40,11 +40,18 @@ class EditedFile:
     """What has taken the edit already is left as it is, so it may be applied to all that arrives by value."""
 
     def __init__(
-        self, file: str, before: bytes | None, source: bytes, on_omission: Callable[[str], None] | None = None
+        self,
+        file: str,
+        before: bytes | None,
+        source: bytes,
+        on_omission: Callable[[str], None] | None = None,
+        *,
+        is_script: bool = False,
     ) -> None:
         """`before` is None for a script whose source has not been kept. `on_omission` is for a job that goes on, whose
         running functions are expected to end as they began."""
         self.file, self._before, self._source, self._on_omission = file, before, source, on_omission
+        self._is_script = is_script
 
     def loaded_module(self) -> ModuleType | None:
         return next((it for it in list(sys.modules.values()) if self._is_own(ownership.file_of(it))), None)
@@ -65,7 +72,7 @@ class EditedFile:
         try:
             return importer.compiled(self._source, self.file)
         except SyntaxError as error:
-            _say(f"{self.file} does not compile: {error}")
+            say(f"{self.file} does not compile: {error}")
             os._exit(1)
 
     @functools.cached_property
@@ -85,7 +92,7 @@ class EditedFile:
 
     @functools.cached_property
     def _changed(self) -> list[ast.stmt]:
-        return _changed(self._old_tree.body, self._tree.body) if self._old_tree else []
+        return changed_in(self._old_tree.body, self._tree.body) if self._old_tree else []
 
     @functools.cached_property
     def _signatures(self) -> list[dict[tuple[str, int], ast.arguments]]:
@@ -104,7 +111,7 @@ class EditedFile:
 
     def apply(self, functions: list[FunctionType], classes: list[type], stale: ModuleType | None) -> None:
         """`stale` is its module, if that has been made from the source before."""
-        if not ((functions or stale) and self._code):
+        if not ((functions or stale or classes) and self._code):
             return
         formers = [it.__code__ for it in functions]
         for function in functions:
@@ -119,14 +126,16 @@ class EditedFile:
         }
         for variables in (it for it in copies.values() if not (stale and it is vars(stale))):
             self._update_globals(variables, is_whole=False)
-        for cls, old, new in self._changed_classes(classes):
-            with self._trying(cls.__qualname__):
-                self._update_class(cls, old, new, is_stale=bool(stale))
+        for path, old, new in self._edited_classes:
+            for cls in (it for it in classes if it.__qualname__ == path):
+                if home := self._globals_of(cls, [*([vars(stale)] if stale else []), *copies.values()]):
+                    with self._trying(path):
+                        self._update_class(cls, old, new, home, is_stale=bool(stale))
         for function, former in zip(functions, formers, strict=True):
             with self._trying(function.__qualname__):
                 self._update_defaults(function, former)
         if self._old_tree is None:
-            _say(f"{self.file} has been edited. Only what is within its functions is run as it is now.")
+            say(f"{self.file} has been edited. Only what is within its functions is run as it is now.")
         for frame in () if self._on_omission else sys._current_frames().values():
             while frame := frame.f_back:  # type: ignore[assignment]
                 if self.has_replaced(frame.f_code):
@@ -138,7 +147,7 @@ class EditedFile:
         namesake = None if self._on_omission and code.co_name == "<lambda>" else self._unique.get(names)
         successor = self._new.get(code) or self._successors.get(code, namesake)
         why = misfit_of(code, successor) if successor else "the file has no one function of that name"
-        if why and not self._on_omission:  # A job's edit has been checked, and nothing can call such a one any more.
+        if why and (successor or not self._on_omission):  # A job's edit may take away only what nothing calls.
             raise LookupError(why)
         return successor if successor and not why else code
 
@@ -175,7 +184,7 @@ class EditedFile:
 
     def _lacking(self, variables: _Namespace) -> list[ast.stmt]:
         """What is to be run for a script's globals."""
-        chosen = [it for it in self._repeatable if it in self._changed and names_in([it]) & self._rebound]
+        chosen = [it for it in self._repeatable if it in self._changed and not isinstance(it, _DEFINITIONS)]
         wanted = self._names_read
         while more := [
             it for it in self._repeatable if it not in chosen and (wanted - variables.keys()) & names_in([it])
@@ -191,23 +200,29 @@ class EditedFile:
                 if isinstance(statement, ast.FunctionDef) and not statement.decorator_list:
                     variables[statement.name].__code__ = self._successor_of(variables[statement.name])
 
-    def _changed_classes(self, classes: list[type]) -> list[tuple[type, ast.ClassDef, ast.ClassDef]]:
-        return [
-            (cls, old, new)
-            for path, old, new in self._edited_classes
-            for cls in classes
-            if cls.__qualname__ == path and self._is_own(_globals_of(cls).get("__file__"))
-        ]
+    def _globals_of(self, cls: type, known: list[_Namespace]) -> _Namespace | None:
+        """If it is of this file. One that has come by value has a copy, unless it has no methods."""
+        methods = (it for it in vars(cls).values() if type(it) is FunctionType)
+        found = [it.__globals__ for it in methods if it.__globals__.get("__name__") == cls.__module__]
+        if not found and self._is_script and cls.__module__ in script_classes.MODULES:
+            self._update_globals(
+                variables := next(iter(known), {"__name__": cls.__module__, "__file__": self.file}), is_whole=False
+            )
+            return variables
+        variables = found[0] if found else getattr(sys.modules.get(cls.__module__), "__dict__", {})
+        return variables if self._is_own(variables.get("__file__")) else None
 
     @functools.cached_property
     def _edited_classes(self) -> list[tuple[str, ast.ClassDef, ast.ClassDef]]:
         both = _classes_in(self._old_tree.body if self._old_tree else [], self._tree.body)
-        return [(path, old, new) for path, old, new in both if _changed(old.body, new.body)]
+        return [(path, old, new) for path, old, new in both if changed_in(old.body, new.body)]
 
-    def _update_class(self, cls: type, old: ast.ClassDef, new: ast.ClassDef, *, is_stale: bool) -> None:
+    def _update_class(
+        self, cls: type, old: ast.ClassDef, new: ast.ClassDef, variables: _Namespace, *, is_stale: bool
+    ) -> None:
         """The statements run in a class's body, for the sake of `super()` and of private names."""
-        known, present, variables = names_in(old.body), dict(vars(cls)), _globals_of(cls)
-        changed = _changed(old.body, new.body)
+        known, present = names_in(old.body), dict(vars(cls))
+        changed = changed_in(old.body, new.body)
         if not (due := [it for it in changed if names_in([it]) & known or names_in([it]) - present.keys()]):
             return
 
@@ -263,8 +278,9 @@ class EditedFile:
             self._leave_out(what, str(error))
 
     def _leave_out(self, what: str, why: str) -> None:
-        say = self._on_omission or _say
-        say(f"the edit of {self.file} is left out of {what}, whose lines may be shown wrongly: {why}")
+        (self._on_omission or say)(
+            f"the edit of {self.file} is left out of {what}, whose lines may be shown wrongly: {why}"
+        )
 
 
 def parsed(source: bytes, file: str = "") -> ast.Module:
@@ -310,36 +326,11 @@ def _globals_in(statement: ast.stmt) -> set[str]:
 
 
 def parses(source: bytes) -> bool:
-    return any(_variables_of({"": (source, source)}))
-
-
-def report_derived(versions: dict[str, tuple[bytes, bytes]]) -> None:
-    for text in stale_uses(versions):
-        _say(text)
-
-
-def stale_uses(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[str]:
-    """Takes each file's source before and now. A statement that is the same is not run again, since it may have made
-    state, so what it has computed or imported from an edited variable stays as it was."""
-    edited = set[str]()
-    for file, (old, new) in _variables_of({file: both for file, both in versions.items() if both[0] != both[1]}):
-        names = names_in(changed := _changed(old, new))
-        # A name that it only now imports is nothing that others have used.
-        edited |= names - (names_in([it for it in changed if isinstance(it, _IMPORTS)]) - names_in(old))
-        for name in sorted(names_in(_changed(new, old)) - names):
-            yield f"the edit of {file} may be left out of {name}, which a statement that is gone had set"
-    words = [name.encode() for name in edited]  # Parsing all of a large project would take a minute.
-    for file, (old, new) in _variables_of({file: it for file, it in versions.items() if any(map(it[1].count, words))}):
-        changed = _changed(old, new)
-        for statement in (it for it in new if it not in changed and edited & names_read_in(it)):
-            yield f"an edit may be left out of what line {statement.lineno} of {file} had made of the former value"
-
-
-def _variables_of(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[tuple[str, list[list[ast.stmt]]]]:
-    """In both sources of each file, if they parse."""
-    for file, both in versions.items():
-        with contextlib.suppress(SyntaxError, ValueError):
-            yield file, [_variables_in(ast.parse(it).body) for it in both]
+    try:
+        ast.parse(source)
+    except (SyntaxError, ValueError):
+        return False
+    return True
 
 
 def _variables_in(body: list[ast.stmt]) -> list[ast.stmt]:
@@ -355,7 +346,7 @@ def names_read_in(statement: ast.stmt) -> set[str]:
     return loaded | attributes | {name.name for it in nodes if isinstance(it, ast.ImportFrom) for name in it.names}
 
 
-def _say(text: str) -> None:
+def say(text: str) -> None:
     os.write(2, f"upwell: {text}\n".encode(errors="replace"))
 
 
@@ -363,7 +354,7 @@ def _name_of(function: FunctionType) -> str:
     return getattr(function.__code__, "co_qualname", function.__qualname__)  # Python 3.10 lacks that.
 
 
-def _changed(old: list[ast.stmt], new: list[ast.stmt]) -> list[ast.stmt]:
+def changed_in(old: list[ast.stmt], new: list[ast.stmt]) -> list[ast.stmt]:
     """But for the definitions that were there, which are updated in place."""
     known = set(map(_key_of, old))
     return [it for it in new if _key_of(it) not in known]
@@ -398,10 +389,3 @@ def _classes_in(old: list[ast.stmt], new: list[ast.stmt]) -> Iterator[tuple[str,
         yield node.name, earlier[node.name], node
         for path, *both in _classes_in(earlier[node.name].body, node.body):
             yield f"{node.name}.{path}", both[0], both[1]
-
-
-def _globals_of(cls: type) -> _Namespace:
-    """Its methods' are a copy if it has come by value."""
-    methods = (it for it in vars(cls).values() if type(it) is FunctionType)
-    own = (it.__globals__ for it in methods if it.__globals__.get("__name__") == cls.__module__)
-    return next(own, None) or getattr(sys.modules.get(cls.__module__), "__dict__", {})

@@ -6,10 +6,13 @@ its modules in memory, and a `working_dir` is a copy. Each is given what has bee
 
 from __future__ import annotations
 
+import ast
 import contextlib
 import gc
 import os
+import sys
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from types import FunctionType
 from typing import Any
@@ -18,14 +21,17 @@ from upwell._core.process import attached
 from upwell._core.recording import unrecorded
 from upwell._core.sources import importer, layers, ownership
 from upwell._worker.replay import own_modules
-from upwell._worker.steps.edited_file import EditedFile, report_derived
+from upwell._worker.steps.edited_file import EditedFile, changed_in, names_in, say
+from upwell._worker.steps.syntax_trees import Definition, File, Function, Scope, Sources
+from upwell._worker.steps.uses import Kind, Name, Progress, Uses
 
 
 @unrecorded()
 def follow_working_dir() -> dict[str, tuple[bytes, bytes]]:
-    """Has its modules imported from the folder that it was made of. Returns those that differ, with both sources."""
+    """Has its modules, and its `py_modules`, imported from the folders that they were made of. Returns those that
+    differ, with both sources."""
     edited = {}
-    for copy, original in own_modules.originals.items():
+    for copy, original in (dict(_origins_of_modules()) | own_modules.originals).items():
         for file in Path(copy).rglob("*.py"):
             if (source := importer.read(os.path.join(original, file.relative_to(copy)))) not in (
                 None,
@@ -35,6 +41,16 @@ def follow_working_dir() -> dict[str, tuple[bytes, bytes]]:
     importer.forget()
     importer.inherit(importer.Layer({file: zlib.compress(it[1]) for file, it in edited.items()}, {}, set(), {}))
     return edited
+
+
+def _origins_of_modules() -> Iterator[tuple[str, str]]:
+    """Each copy, with the folder of the driver's search path that has its packages."""
+    folders = [it for it in importer.folders_of(sys.path) if os.path.isdir(it)]
+    for copy in (it for it in folders if ownership.unpacked_folder(f"{it}/") == it):
+        names = [it for it in os.listdir(copy) if it != "__pycache__"]
+        own = (it for it in folders if ownership.is_own(it, None))
+        if original := next((it for it in own if all(os.path.exists(os.path.join(it, name)) for name in names)), None):
+            yield copy, original
 
 
 @unrecorded()
@@ -70,7 +86,36 @@ def _apply(
             if source is not None and source != before:
                 edited = EditedFile(file, before, source)
                 edited.apply(functions, classes, edited.loaded_module() if is_restored else None)
-    report_derived({file: (before, importer.read(file) or before) for file, before in recorded.items()} | copies)
+    versions = {file: (before, importer.read(file) or before) for file, before in recorded.items()} | copies
+    for text in dict.fromkeys(_stale_uses(versions, is_restored=is_restored)):
+        say(text)
+
+
+def _stale_uses(versions: dict[str, tuple[bytes, bytes]], *, is_restored: bool) -> Iterator[str]:
+    """Takes each file's source before and now. A statement that is the same is not run again, since it may have made
+    state. Nor are a snapshot's constructors, and it has its caches."""
+    if not (edited := [file for file, (before, source) in versions.items() if before != source]):
+        return
+    before, now = (Sources({file: both[at] for file, both in versions.items()}, "") for at in range(2))
+    uses = Uses(before, Progress())
+    for file in edited:
+        for name in _edited_names(before[file], before[file].tree, now[file].tree):
+            if why := next(uses.keepers_of(name) if is_restored else uses.imports_of(name), None):
+                yield f"the edit of {file} may be left out of what came of {name.word}: {why}"
+        old, new = before[file].tree.body, now[file].tree.body
+        gone = [it for it in changed_in(new, old) if not isinstance(it, Definition | ast.Import | ast.ImportFrom)]
+        for word in sorted(names_in(gone) - names_in(changed_in(old, new))):
+            yield f"the edit of {file} may be left out of {word}, which a statement that is gone had set"
+
+
+def _edited_names(file: File, old: Scope, new: Scope) -> Iterator[Name]:
+    for word in sorted(names_in(changed_in(old.body, new.body)) & names_in(old.body)):
+        yield Name(word, file, old, Kind.VALUE)
+    present = {it.name: it for it in new.body if isinstance(it, Definition)}
+    for node in (it for it in old.body if isinstance(it, Definition) and it.name in present):
+        if ast.dump(node) != ast.dump(present[node.name]):
+            yield from [Name.of(file, node)] if isinstance(node, Function) else ()
+            yield from _edited_names(file, node, present[node.name])
 
 
 def _is_edited_script(file: str) -> bool:

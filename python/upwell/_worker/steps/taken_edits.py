@@ -61,7 +61,8 @@ class TakenEdits:
         for file, edit in self._taken[place].items():
             for path in filter(None, [file, *(self._path_in(copy, file) for copy in sorted(copies))]):
                 if (place, path) not in self._files:
-                    self._files[place, path] = EditedFile(path, *edit, on_omission=self._warn)
+                    is_script = file == self._plan().script
+                    self._files[place, path] = EditedFile(path, *edit, on_omission=self._warn, is_script=is_script)
                 found.append((self._files[place, path], edit))
         return found
 

@@ -1,4 +1,7 @@
-"""The kinds of edit that a job under way can take exactly. Any other is an obstacle."""
+"""The kinds of edit that a job under way can take exactly. Any other is an obstacle. See journal/mending.md.
+
+It goes by the job's sources, before any process has taken the edit. A doubt counts against that.
+"""
 
 from __future__ import annotations
 
@@ -9,23 +12,24 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from upwell._commands.edits.sources import (
-    Definition,
-    Function,
-    Scope,
-    Sources,
-    is_remote_code,
-    module_name_of,
-    names_of,
-    parent_of,
-    scopes_of,
-)
-from upwell._commands.edits.uses import CONSTRUCTORS, Kind, Name, Progress, Uses
-from upwell._commands.handled_errors import is_remote, name_of
 from upwell._commands.reentry import places, repeats
 from upwell._core.pauses import Place
 from upwell._worker.steps import edited_file, successors
 from upwell._worker.steps.edited_file import names_in
+from upwell._worker.steps.syntax_trees import (
+    Definition,
+    Function,
+    Scope,
+    Sources,
+    is_remote,
+    is_remote_code,
+    module_name_of,
+    name_of,
+    names_of,
+    parent_of,
+    scopes_of,
+)
+from upwell._worker.steps.uses import CONSTRUCTORS, Kind, Name, Progress, Uses
 
 _Obstacle = tuple[ast.AST, str]
 _Key = tuple[tuple[str, ...], int]

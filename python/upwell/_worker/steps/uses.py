@@ -6,25 +6,26 @@ import ast
 import builtins
 import enum
 import functools
+import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from upwell._commands.edits.sources import (
+from upwell._core import pauses
+from upwell._worker.steps.syntax_trees import (
     Definition,
     File,
     Function,
     Scope,
     Sources,
     ancestors_of,
+    is_remote,
     is_remote_code,
+    name_of,
     names_of,
     parent_of,
     root_of,
     scopes_of,
 )
-from upwell._commands.handled_errors import is_remote, name_of
-from upwell._commands.reentry import places
-from upwell._core import pauses
 
 CONSTRUCTORS = "__init__", "__new__", "__post_init__", "__init_subclass__", "__set_name__"
 _PROPERTIES = "property", "setter", "getter", "deleter"
@@ -41,7 +42,7 @@ _CARRIERS = (
     ast.Subscript | ast.List | ast.Tuple | ast.Set | ast.Dict | ast.IfExp | ast.BoolOp | ast.Starred | ast.keyword
 )
 _CARRIERS |= ast.ListComp | ast.DictComp | ast.GeneratorExp | ast.NamedExpr
-_COMMAND = "a Python command that the job runs"
+_COMMAND = "a Python command of"
 
 
 class Kind(enum.Enum):
@@ -78,6 +79,8 @@ class Progress(NamedTuple):
     """As `Notes.holders` has them."""
     place: pauses.Place | None = None
     """With the path that the submitter had."""
+    line: int = 0
+    """Of that place."""
 
     def has_raised_in(self, file: File, scope: Scope) -> bool:
         names = () if isinstance(scope, ast.Module) else names_of(scope)
@@ -107,7 +110,13 @@ class Uses:
 
     def obstacle_to(self, name: Name) -> str | None:
         """Why some part of the job would go on as before an edit of this."""
-        return next(self._keepers_of(name), None) or next(self._holders_of(name), None)
+        return next(self.keepers_of(name), None) or next(self._holders_of(name), None)
+
+    def imports_of(self, edited: Name) -> Iterator[str]:
+        """Where it has been used as a file was imported."""
+        uses = (use for _, found in self._spread(edited, follows_submissions=False) for use in found)
+        ran = (it for it in uses if it.runs and self._has_run_for_good(it, is_value=False))
+        return (f"it has been used at {it.file.at(it.node)}, which is not run again" for it in ran)
 
     def is_transparent(self, file: File, decorator: ast.expr) -> bool:
         if isinstance(decorator, ast.Call) and name_of(decorator) == "partial" and decorator.args:
@@ -118,10 +127,11 @@ class Uses:
             return True
         return bool(own) and not file.library_of(callee) and all(_keeps_nothing(*it) for it in own)
 
-    def _keepers_of(self, edited: Name) -> Iterator[str]:
+    def keepers_of(self, edited: Name) -> Iterator[str]:
         """Of its results, of a trace of it, or of a run of it that does not end."""
         for name, uses in self._spread(edited, follows_submissions=False):
-            it = "it" if name == edited else f"it is used by {name.word}, which"
+            user = ".".join(names_of(name.definition)) if name.definition else name.word
+            it = "it" if name == edited else f"it is used by {user}, which"
             if (node := name.definition) and name.kind is not Kind.FACTORY:
                 if node.name in CONSTRUCTORS and not self._progress.has_raised_in(name.file, node):
                     yield f"{it} has run already. Give living instances an attribute by their class, or by --run"
@@ -155,7 +165,7 @@ class Uses:
     @functools.cached_property
     def _holders(self) -> list[tuple[str, str]]:
         runners = set(self._sources.matching(r"subprocess|os\.(system|popen|exec|spawn)"))
-        commands = [(_COMMAND, "")] * bool(runners & set(self._sources.matching(_COMMANDS)))
+        commands = [(_COMMAND, os.path.basename(it)) for it in runners & set(self._sources.matching(_COMMANDS))]
         return sorted(
             {*self._progress.holders, *commands, *((pauses.CHILD, "") for _ in self._sources.matching(r"\bfork\("))}
         )
@@ -183,7 +193,7 @@ class Uses:
         way = [(it, child) for it, child in ancestors_of(use.node) if it in ancestors[: ancestors.index(scope)]]
         if any(isinstance(it, ast.While) or (isinstance(it, ast.For) and child in it.body) for it, child in way):
             return False
-        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._line_of_place():
+        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._progress.line:
             return False
         if is_value or any(isinstance(it, Definition | ast.ImportFrom) for it, _ in way):
             return True
@@ -191,11 +201,6 @@ class Uses:
         stored = {it.id for it in ast.walk(statement) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
         bound = self._progress.bound
         return isinstance(statement, ast.Assign | ast.AnnAssign) and (bound is None or not bound.isdisjoint(stored))
-
-    def _line_of_place(self) -> int:
-        place = self._progress.place
-        assert place is not None
-        return places.block_at(places.scope_of(places.parse(place.source), place.names), place.path)[0].lineno
 
     def _ends_with_its_step(self, use: _Use) -> bool:
         """Of a generator."""

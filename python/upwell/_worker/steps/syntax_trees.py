@@ -9,7 +9,6 @@ import re
 import sys
 from collections.abc import Iterator
 
-from upwell._commands.handled_errors import is_remote, name_of
 from upwell._worker.steps import edited_file
 
 Function = ast.FunctionDef | ast.AsyncFunctionDef
@@ -55,10 +54,9 @@ class File:
 
 class Sources:
     def __init__(self, texts: dict[str, bytes], script: str) -> None:
+        """With no `script`, any file may have been imported."""
         self.texts, self.script = texts, script
-        top = os.path.dirname(
-            os.path.commonpath([script, *texts]) if texts.keys() - {script} else os.path.dirname(script)
-        )
+        top = os.path.dirname(os.path.commonpath(list(map(os.path.dirname, texts))))
         self._own_modules = {
             part for it in texts for part in os.path.relpath(it, top).removesuffix(".py").split(os.sep)
         }
@@ -81,7 +79,7 @@ class Sources:
     def _is_named(self, path: str) -> bool:
         word = module_name_of(path).encode()
         others = (text for other, text in self.texts.items() if other != path)
-        return path == self.script or self._imports_by_name or any(word in text for text in others)
+        return self.script in (path, "") or self._imports_by_name or any(word in text for text in others)
 
     @functools.cached_property
     def _imports_by_name(self) -> bool:
@@ -119,6 +117,16 @@ def is_remote_code(node: ast.AST) -> bool:
     """A remote function or class, or a method of one."""
     owner = scopes_of(node)[0] if isinstance(node, Function) else None
     return isinstance(node, Definition) and (is_remote(node) or (isinstance(owner, ast.ClassDef) and is_remote(owner)))
+
+
+def is_remote(node: ast.AST | None) -> bool:
+    return any("remote" in ast.unparse(it) for it in getattr(node, "decorator_list", ()))
+
+
+def name_of(node: ast.expr) -> str:
+    """The last, of a dotted one or of what is called."""
+    node = node.func if isinstance(node, ast.Call) else node
+    return node.attr if isinstance(node, ast.Attribute) else getattr(node, "id", "")
 
 
 def root_of(node: ast.expr) -> str:
