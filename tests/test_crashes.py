@@ -512,3 +512,21 @@ def test_a_brief_task_that_ends_its_worker_has_no_more_retries_than_another(tmp_
         with pytest.raises(WorkerCrashedError):
             get(brief.remote(tmp_path / str(round_)))
         assert (tmp_path / str(round_)).read_text() == "..."
+
+
+@pytest.mark.parametrize("load", ["a large argument", "many calls"])
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_every_call_that_had_returned_is_made_however_its_caller_ends(ending, load):
+    calls, argument_bytes = (1, 20_000_000) if load == "a large argument" else (300, 20_000)
+
+    @remote(max_retries=0)
+    def call_and_end(counter):
+        for _ in range(calls):
+            counter.__ray_call__.remote(lambda self, _: self.add(), bytes(argument_bytes))
+        counter.add.remote()
+        ENDINGS[ending]()
+
+    counter = Counter.remote()
+    with pytest.raises(WorkerCrashedError):
+        get(call_and_end.remote(counter))
+    until(lambda: get(counter.add.remote(0)) == calls + 1)

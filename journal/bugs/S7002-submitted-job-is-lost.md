@@ -6,6 +6,6 @@
 
 **Fix.** A driver's job notes, measures and warnings are logged requests now, which it keeps until they are confirmed and sends again to the next primary. `submit` waits for that before it prints the ID.
 
-**Left.** `upwell delete` may return before the deletion is saved, and the name by which a driver is listed is not sent again.
+**Left.** The name by which a driver is listed is not sent again.
 
 **Test.** `tests/bugs/jobs/submitted_job_is_lost.py`.

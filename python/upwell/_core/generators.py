@@ -26,6 +26,7 @@ class ObjectRefGenerator(Generic[T]):
     """
 
     __module__ = "upwell"
+    _is_paced = _is_over = False  # A cancellation may cut its constructor short.
 
     def __init__(self, completed: ObjectRef[None], link: ObjectRef[Any], is_paced: bool) -> None:
         self._first_session = attached().session
@@ -34,7 +35,6 @@ class ObjectRefGenerator(Generic[T]):
         """The next link of the stream; after the last of those, the task's own result."""
         self._taken = 0
         self._is_paced = is_paced
-        self._is_over = False
         self._lock = threading.Lock()
 
     @property
