@@ -13,4 +13,4 @@ If the node is signalled meanwhile, it says so in the memory that it shares with
 
 **Cost.** A second's delay after a signal that was meant for one process alone.
 
-**Left.** A child whose own handler exits with 0 or 1 gives no sign, so its parent may report that, if it is itself signalled later. A worker that gets SIGKILL ahead of its node still counts as a crash.
+**Left.** A child whose own handler exits with 0 or 1 gives no sign, so its parent may report that, if it is itself signalled later. To take every failed child for a sign would add a second to each failed command. A worker that gets SIGKILL ahead of its node still counts as a crash.

@@ -1,10 +1,14 @@
 """Nodes that leave in good order."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import sys
+import time
 
 import numpy
+import psutil
 import pytest
 
 import upwell
@@ -119,3 +123,41 @@ def test_a_drain_lets_overlapping_calls_finish_and_then_checkpoints_their_actor(
     (tmp_path / "gate").touch()
     assert get([held, tally.add.remote()]) == [True, 2]
     assert (tmp_path / "calls").read_text() == ".."
+
+
+@pytest.mark.parametrize("order", [list, reversed], ids=["the node first", "the node last"])
+def test_nothing_that_a_machines_shutdown_causes_is_saved(own_cluster, tmp_path, order):
+    own_cluster.up(4, 1)
+    upwell.init(own_cluster.address)
+    victim, gate = own_cluster.other_node(), tmp_path / "gate"
+    waiting = "sh", "-c", f"until [ -e {gate} ]; do sleep 0.1; done"
+
+    def sleep():
+        until(gate.exists)
+
+    def run_a_command():
+        subprocess.run(waiting, check=True)
+
+    def have_a_handler():
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        sleep()
+
+    @remote(num_cpus=0, **on_node(victim["id"], soft=True))
+    def task(work):
+        (tmp_path / work.__name__).touch()
+        work()
+        return "done"
+
+    # With no retries a command is not made again, even after a power cut.
+    works = {sleep: 0, run_a_command: 1, have_a_handler: 0}
+    refs = [task.options(max_retries=retries).remote(work) for work, retries in works.items()]
+    until(lambda: all((tmp_path / work.__name__).exists() for work in works))
+    node = psutil.Process(victim["pid"])
+    until(lambda: any(it.name() == "sh" for it in node.children(recursive=True)))
+    for process in order([node, *node.children(recursive=True)]):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.terminate()
+        time.sleep(0.01)
+    time.sleep(1)
+    gate.touch()
+    assert get(refs, timeout=60) == ["done"] * len(works)
