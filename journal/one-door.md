@@ -30,7 +30,7 @@ The rows that name no bug or test are from reading.
 | 17 | A private copy of a map is given up | Open: F6 |
 | 18 | 64 MB of inputs between outputs | Unchanged, and compared |
 | 19 | `fsync` fails | It raises (F1511, F2105) |
-| 20 | An outcome cannot be pickled | Unchanged, so a replay makes the request again. The end of a run of Tune is logged apart (O1903) |
+| 20 | An outcome cannot be pickled | A replay makes the request again, but not for a path of a script's class (S7211). The end of a run of Tune is logged apart (O1903) |
 | 21 | A large outcome cannot be fetched | Unchanged, so a replay makes the request again |
 | 22 | Rebuilding a file raises `OSError` | Waits, if the disk is full or failing |
 | 23 | A claim is in doubt | A move is logged by its parts (F1500). The rest warns |

@@ -23,7 +23,7 @@ from asyncio import constants, transports, trsock
 from typing import TYPE_CHECKING, Any
 
 from upwell._worker.concurrency.wires import Dial, Wire
-from upwell._worker.replay import outside, repeats
+from upwell._worker.replay import local_classes, outside, repeats
 
 if TYPE_CHECKING:
     from upwell._worker.concurrency.eventloop import Loop
@@ -87,7 +87,7 @@ class Connections:
                 detail = None
             elif kind == "lost" and detail:
                 detail = outside.raised(detail).error
-            events.append((transport.number, kind, pickle.dumps(detail)))
+            events.append((transport.number, kind, local_classes.dumps(detail)))
         return events
 
     def repeat(self, events: list[Event]) -> bool:

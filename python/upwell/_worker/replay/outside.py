@@ -27,6 +27,7 @@ from upwell._worker.replay import (
     children,
     disks,
     escapes,
+    local_classes,
     markers,
     native_races,
     notices,
@@ -275,8 +276,8 @@ class Request:
         if restores and self.was_begun and self._path and isinstance(entry, _Raised):
             _report_if_stale(self._path)
         try:
-            whole = pickle.dumps(entry)
-        except Exception:  # It has a path of a class that only this process knows.
+            whole = local_classes.dumps(entry)
+        except Exception:  # It has a path that holds what no pickle can.
             return touch_unrecorded()
         kept = _store_if_large(whole)
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
@@ -299,7 +300,7 @@ def _has_gone(path: str) -> bool:
 def raised(error: BaseException, depth: int = _MAX_CAUSES) -> _Raised:
     """The entry of a request that has failed."""
     try:
-        pickle.loads(pickle.dumps(error))
+        pickle.loads(local_classes.dumps(error))
     except Exception:
         return _Raised(OSError(repr(error)))
     cause = raised(error.__cause__, depth - 1) if error.__cause__ is not None and depth else None
