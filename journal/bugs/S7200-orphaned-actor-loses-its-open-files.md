@@ -6,6 +6,6 @@
 
 **Fix.** All three dismiss an idle actor in the same way.
 
-**Left.** One in a placement group that ends at the same time may be ended by that first.
+One in a placement group was still killed, by the end of that. So a program that has groups now ends its actors first, and its groups two quiet polls later (`tests/bugs/jobs/orphan_in_a_group_loses_its_open_files.py`).
 
 **Test.** `tests/bugs/jobs/orphaned_actor_loses_its_open_files.py`.

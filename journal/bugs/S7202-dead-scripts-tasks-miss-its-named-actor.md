@@ -6,6 +6,6 @@
 
 **Fix.** If a driver leaves work behind, its named actors and groups are retained until its program is over.
 
-**Left.** The list of them is in the primary's memory, so it lacks those made before a failover. A submitted script's are not covered either.
+**Left.** The list of them is in the primary's memory, so it lacks those made before a failover. A submitted script's are not covered either (`tests/bugs/jobs/ended_jobs_tasks_miss_its_named_actor.py`): its handles are its worker's, and to keep its names for longer would hold up the job's next run.
 
 **Test.** `tests/bugs/jobs/dead_scripts_tasks_miss_its_named_actor.py`.

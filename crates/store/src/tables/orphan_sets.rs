@@ -47,6 +47,8 @@ pub enum Ruling {
     Close(Vec<ShardId>),
     /// Has these shards end the actors that a job's work has made, busy or not.
     Expel(Vec<ShardId>),
+    /// The same for all the actors of a program that is over. Its groups stay, for the sake of their hooks.
+    EndActors(Vec<ShardId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,7 +185,7 @@ pub fn ends_with(tables: &Tables, driver: CallerId, actor: ObjectId) -> bool {
     tables.orphan_sets.made.get(&driver).is_some_and(|made| made.contains(&actor.task.actor()))
 }
 
-pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
+pub fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
     let own = actors(tables, driver)
         .filter(|actor| tables.work_item(actor.task).is_some_and(|work_item| work_item.group().is_some()));
     own.map(|actor| actor.task.group()).chain(tables.orphan_sets.kept.get(&driver).into_iter().flatten().copied())
@@ -256,6 +258,12 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
         Ruling::Expel(shards) => (shards, Word::Expel),
+        Ruling::EndActors(shards) => {
+            let groups = BTreeSet::from_iter(groups(d.tables, driver).map(GroupId::actor));
+            let own = actors(d.tables, driver).filter(|actor| !groups.contains(actor)).collect();
+            end_all(d, Some(own), &ActorMessage::Orphan);
+            (shards, Word::Expel)
+        }
         Ruling::Answer { poll, is_busy } => {
             let quiet_since = quiet.remove(&driver).or(Some(poll)).filter(|_| !is_busy);
             quiet.extend(quiet_since.map(|since| (driver, since)));

@@ -29,6 +29,8 @@ struct Inquiry {
     pause: Duration,
     /// Some shard may have been asked, and so may have something to forget.
     has_asked: bool,
+    /// The program is over, and its groups wait only for the hooks of the actors in them.
+    has_ended_actors: bool,
     current: Option<Tally>,
     /// The last poll that every shard answered.
     completed: Option<Poll>,
@@ -92,7 +94,11 @@ impl TerminationCheck {
             return;
         }
         inquiry.completed = Some(poll);
-        if tally.all_long_quiet {
+        let has_groups = || orphan_sets::groups(shard_log.tables(), driver).next().is_some();
+        if tally.all_long_quiet && !inquiry.has_ended_actors && has_groups() {
+            *inquiry = Inquiry { next_at: cx.now, has_asked: true, has_ended_actors: true, ..Inquiry::new(cx.now) };
+            shard_log.commit(cx, Record::OrphanSet(driver, Ruling::EndActors(shards(cx))));
+        } else if tally.all_long_quiet {
             self.inquiries.remove(&driver);
             shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Close(shards(cx))));
         } else if tally.all_quiet {
@@ -107,7 +113,14 @@ impl TerminationCheck {
 
 impl Inquiry {
     fn new(now: Time) -> Self {
-        Inquiry { next_at: now + MIN_PAUSE, pause: MIN_PAUSE, has_asked: false, current: None, completed: None }
+        Inquiry {
+            next_at: now + MIN_PAUSE,
+            pause: MIN_PAUSE,
+            has_asked: false,
+            has_ended_actors: false,
+            current: None,
+            completed: None,
+        }
     }
 
     /// Returns whether there is more to do.
