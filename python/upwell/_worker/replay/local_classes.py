@@ -35,5 +35,6 @@ def find(class_id: str | None, base: type, module: str, name: str) -> Any:
     it, a new one stands in."""
     if sent := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(class_id or ""):
         return sent
-    named = [it for it in type.__subclasses__(base) if (it.__module__, it.__qualname__) == (module, name)]
+    subclasses: list[type] = type.__subclasses__(base)
+    named = [it for it in subclasses if (it.__module__, it.__qualname__) == (module, name)]
     return named[-1] if named else type(name.rpartition(".")[2], (base,), {"__module__": module, "__qualname__": name})
