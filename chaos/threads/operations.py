@@ -22,6 +22,7 @@ import numpy as np
 
 import upwell
 from upwell.util.executor import Executor
+from upwell.util.multiprocessing import Pool
 
 Head = tuple[int, int]
 """A place in the chain, and the hash there."""
@@ -85,7 +86,7 @@ class Core:
         self.local, self.is_over, self.threads, self.pool = threading.local(), False, [], None
         self.refs, self.futures, self.things, self.idents = [], [], set(), {}
         self.array, self.rng = np.zeros(20000), np.random.default_rng()
-        self.weak = weakref.WeakSet()
+        self.weak, self.words, self.processes = weakref.WeakSet(), [], None
         self.text, self.log, self.tail = io.StringIO(), None, None
         self.logger = logging.getLogger(who)
         self.logger.propagate = False
@@ -430,6 +431,27 @@ class Core:
 
         with (condition := threading.Condition()):
             return condition.wait_for(is_over, 0.02)
+
+    def s_new_name(self, r: Random) -> object:
+        return threading.Thread().name
+
+    def s_last_words(self, r: Random) -> object:
+        """A thread's own variables are freed as it ends."""
+
+        def keep() -> None:
+            self.local.thing = thing = Thing(0)
+            weakref.finalize(thing, self.words.append, len(self.chain))
+
+        threading.Thread(target=keep).start()
+        time.sleep(0.0001)
+        return len(self.words)
+
+    def s_unread_imap(self, r: Random) -> object:
+        if r.random() < 0.05:
+            with self.guard:
+                self.processes = self.processes or Pool(1, ray_remote_args={"num_cpus": 0})
+            self.processes.imap(abs, (self.words.append(n) or n for n in range(5)))
+        return len(self.words)
 
     def s_threads(self, r: Random) -> object:
         return len(threading.enumerate()) if r.random() < 0.1 else None

@@ -13,7 +13,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._native import InputLog, ProtectedMaps, Recorder
-from upwell._worker.concurrency import own_loops
+from upwell._worker.concurrency import own_loops, strangers
 from upwell._worker.concurrency.positions import Trap
 from upwell._worker.concurrency.schedule import PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.patching.user_code import users_frames
@@ -158,6 +158,8 @@ class LogicalThread:
             del self.turns.logical_threads[self.name]
         self.turns.loose.discard(self)
         self.turns.wake_waiters(self)
+        if self.is_background:
+            strangers.watch_thread()
         self.turns.release(self)
 
     def child(self, label: str, *, is_pooled: bool = False) -> LogicalThread:

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import InputLog, Nondeterminism, Recorder
+from upwell._worker.concurrency.collector import CollectorPause
 from upwell._worker.concurrency.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
 from upwell._worker.replay import escapes
 
@@ -92,6 +93,7 @@ class Script:
         self.is_abandoned = False
         self.has_gaps = False
         """Calls that took turns have failed since, and are left out."""
+        self.collector_pause = CollectorPause()
         self.load(past)
 
     def load(self, past: list[PastTurns]) -> None:
@@ -120,6 +122,7 @@ class Script:
             Recorder.restore_timeline(anchor)
         if entries:
             self.resume_clock(max(entry.at for entry in entries))
+            self.collector_pause.begin()
         for entry in entries:
             if entry.kind == MAIL and not skipped.isdisjoint(entry.detail[0]):
                 # Without that call the loop goes another way, of which the rest says nothing.
@@ -167,6 +170,8 @@ class Script:
     def record(self, kind: int, logical_thread: bytes, point: Point, detail: Any = None) -> float:
         """Returns the time. The entry goes ahead of whatever the worker sends next."""
         at = self._begin_entry()
+        if kind in (TURN, MAIL):
+            self.collector_pause.end()
         if self._is_recorded:
             self._note(encoded := marshal.dumps((kind, logical_thread, point, at, detail)), False)
             self.recorded_bytes += len(encoded)

@@ -7,6 +7,7 @@ two have both used is an escape, whichever comes second, and whether or not eith
 from __future__ import annotations
 
 import functools
+import sys
 import weakref
 from types import FrameType
 from typing import Any
@@ -17,10 +18,22 @@ from upwell._worker.patching.user_code import Origin, origins
 from upwell._worker.replay import escapes
 
 _CAUSE = "it shares a lock or a queue with a thread that takes no turns"
+_FINALIZE = weakref.finalize.__call__.__code__
 
 used_in_turns: dict[int, weakref.ref[Any]] = {}
 used_by_strangers: dict[int, weakref.ref[Any]] = {}
 """Both go by `id`, since to hash a thing would give it a number."""
+
+
+def watch_thread() -> None:
+    """For one that has had its last turn. Its variables are freed as it ends, which may run finalizers."""
+    if sys.getprofile() is None:
+        sys.setprofile(_look_at_call)
+
+
+def _look_at_call(frame: FrameType, event: str, _argument: object) -> None:
+    if event == "call" and (origins[frame.f_code.co_filename] is Origin.USER or frame.f_code is _FINALIZE):
+        escapes.note("a thread has run a finalizer after its last turn")
 
 
 def note_use_in_turn(thing: object) -> None:

@@ -229,6 +229,8 @@ class Turns:
         while time.monotonic() < deadline:
             with self.mutex:
                 if self.holder is self.frozen_by:
+                    if not self.script.turns:
+                        self.script.collector_pause.end()  # A checkpoint would keep that.
                     return not self.script.turns
             time.sleep(_POOLED_SLICE_S)
         return False
@@ -481,6 +483,7 @@ class Turns:
         self._wake_next()
 
     def _watch_replay(self, holder: LogicalThread | None, held_s: float) -> None:
+        self.script.collector_pause.end_if_costly()
         if holder is None:
             return self._look_for_stall(held_s)
         preemption = None if holder.is_pinned else holder.due_preemption()

@@ -29,6 +29,7 @@ from upwell._worker.replay.spawning import here
 
 _WAITS = objects.get.__code__, objects.wait.__code__
 _INHERITED = site_of("inherited")
+_COUNTS_AT_ONCE = site_of("a daemon thread counts from its start")
 _MAX_LINES = 32
 """Of the user's, between a waiter's start and its first wait."""
 
@@ -78,7 +79,9 @@ def prelude(starter: FrameType | None, *, is_daemon: bool, takes_turns: bool = F
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
         note_waiters()
-        Races.set_has_any(True)  # When its trial fails depends on timing, and a replay must compare the same writes.
+        # When its trial fails depends on timing, and a replay must compare the same writes. 0.3.0's logs lack the flag.
+        if Recorder.decide(_COUNTS_AT_ONCE, not Recorder.is_replaying()):
+            Races.set_has_any(True)
         return _Trial().begin
     Races.note()
     locks.follow_waits()

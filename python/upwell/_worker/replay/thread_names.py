@@ -13,6 +13,7 @@ from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.pool_threads import queue_and_initializer
+from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import WakingClock
 
 _OF_PIECE = site_of("name of a pool's thread")
@@ -38,9 +39,11 @@ def _is_in_task() -> bool:
 def _record_numbering() -> None:
     real = threading._newname  # type: ignore[attr-defined]
 
-    def new_name(fork_server: str) -> Any:
-        name, frame = real(fork_server), sites.caller()
-        return replayed(sites.at(frame, "thread", fork_server), lambda: name) if frame and _is_in_task() else name
+    def new_name(template: str) -> Any:
+        if template.startswith("Dummy") and not _is_in_task() and here.logical_thread is None:
+            return template % 0  # The engine's own threads begin at other moments in a replay.
+        name, frame = real(template), sites.caller()
+        return replayed(sites.at(frame, "thread", template), lambda: name) if frame and _is_in_task() else name
 
     sites.replace(threading, "_newname", new_name)
 

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING
 
+from upwell._core import upcalls
 from upwell._core.objects import wait
 
 if TYPE_CHECKING:
@@ -78,6 +79,7 @@ class Feed:
     def go_on_alone(self) -> None:
         with self._changed:
             if self._thread is None and self._submissions is not None and not self._is_stopped:
+                upcalls.note_escape("a thread reads the input of an imap")
                 self._thread = threading.Thread(target=self._feed, name="upwell-imap", daemon=True)
                 self._thread.start()
 
