@@ -28,6 +28,25 @@ In all but one a replay met something that its turns did not hold, no rule named
 Sharing is noticed without contention, so a first run that happened not to wait is covered too. A lock that a thread with no turns has used stays marked for its life.
 To clear the mark after an escape looked cheaper, but a replay's own threads begin and end at other moments, and would take that lock where the first run's had not.
 
+A collection that comes sooner in a replay cannot be noticed in time, so [a replay has none](bugs/R7503-replay-collects-sooner-than-the-first-run.md). A native library's threads are noticed whenever they run, so [idle ones cost nothing](bugs/B7154-one-mujoco-model-slows-a-script-for-good.md).
+
+## Taking each shim away
+
+`python -m chaos.threads --without-shim NAME` ran eight programs for each of fourteen shims, with every worker killed twice. All 112 were right.
+
+| Without | What brought output snapshots |
+|---|---|
+| Locks; `SimpleQueue`; `sleep` | The thread kept its turn as it waited, and was preempted |
+| The clock of timeouts | The reading of the present |
+| `join` and `is_alive` | The lock that a thread frees as it ends |
+| The hash of futures | The standard library's use of `id` |
+| `submit`, `put`, `lookup`, `get`, `get_one` | The request |
+| A ref's future | Its making |
+| `wait` | The request, or an earlier preemption |
+| Conditions | Nothing. Their waits are for locks, and a real wait to take one back keeps its turn |
+
+The first try without locks hung. It had left the clock of timeouts in place, which runs only in the shim's waits, so the two are taken away together.
+
 ## What it costs
 
 A lock that is new to the turns takes a weak reference, and each use two looks into a table. A library whose objects die in cycles, with finalizers in Python, now gives its actor output snapshots for a while after each such collection.

@@ -1057,9 +1057,9 @@ class Nondeterminism:
         """A call of `id` is nondeterminism from now on, if it is from a file of which this is true."""
 
     @staticmethod
-    def after_threads(listener: Callable[[bool, bool, bool], object], /) -> None:
+    def after_threads(listener: Callable[[bool, bool, bool, bool], object], /) -> None:
         """It is called ahead of an output, if another thread has run or a file is mapped. It is told whether that is a
-        reply, whether Python's threads have raced and whether there is another cause. It says whether it has acted."""
+        reply, and whether Python's threads have raced, native ones run, or a file is mapped. It says if it has acted."""
 
     @staticmethod
     def look_at_threads() -> None:

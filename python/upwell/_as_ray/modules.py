@@ -10,16 +10,19 @@ Any other is refused.
 
 from __future__ import annotations
 
+import functools
 import importlib
 import importlib.util
 import os
 import sys
+from collections.abc import Callable
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Any, NoReturn
 
 from upwell._as_ray import absent, installed, resuming
 from upwell._core.ray_libraries import FOLDER
+from upwell._core.recording import replayed, site_of, unrecorded
 
 # Each name here stands for all the modules below it too.
 _EMPTY = """
@@ -112,6 +115,18 @@ class _Library(SourceFileLoader):
             resuming.adapt_trainer(module.DataParallelTrainer)
         elif self.name == "ray.util.dask.scheduler":
             vars(module).update(ray_dask_get=resuming.unrepeatable(module.ray_dask_get))
+        elif self.name == "ray._common.network_utils" and hasattr(module, "find_free_port"):
+            vars(module).update(find_free_port=_as_before(module.find_free_port))
+
+
+def _as_before(find_port: Callable[..., int]) -> Callable[..., int]:
+    """The members of a group are replayed together, and meet at the port that they had agreed on."""
+
+    @functools.wraps(find_port)
+    def find(*args: Any, **keywords: Any) -> int:
+        return replayed(site_of("free port"), lambda: unrecorded()(find_port)(*args, **keywords))
+
+    return find
 
 
 def _refuse_data(*_args: Any, **_keywords: Any) -> NoReturn:

@@ -1,4 +1,4 @@
-# Bug B7154: open.
+# Bug B7154: fixed.
 """Broken PROMISE of speed, with no fault. A submitted script makes one MuJoCo environment, to read its sizes, and
 closes it. Seen: from then on each of its calls waits for a snapshot, and takes several times as long. A warning
 blames "threads whose order is not recorded", of which the script has none. Stable-Baselines3's PPO on Hopper, as a

@@ -1,5 +1,4 @@
-# Bug R7702: open.
-# Symptom: "got ['RayTaskError(RuntimeError)', "
+# Bug R7702: fixed.
 """LOST group: its collectives raise for good. One ordinary fault: a member's worker is killed, or its node. Two
 actors with `max_concurrency=2` (async ones do likewise) form a group by `ray.util.collective`, and get one call at a
 time. After one is killed, both raise "Connection closed by peer" in that call and every later one. Right: both are

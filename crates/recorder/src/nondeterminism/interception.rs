@@ -27,16 +27,17 @@ pub fn listener_in(cell: &OnceLock<Py<PyAny>>) -> Option<&Py<PyAny>> {
     cell.get().filter(|_| !IS_FORK.load(Relaxed))
 }
 
-/// Ahead of an output. A native library's thread that has run calls for output snapshots, since it will most likely run
+/// Ahead of an output. A native library's thread that has run calls for output snapshots, since it may well run
 /// again. So does a mapped file, which may be read at any time, and a race between Python's threads.
 pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
     if is_reply && !output_snapshots::has_begun() && mapped::has_changed() {
         super::IS_NOTED.store(true, Relaxed);
     }
     let has_raced = super::races::Races::take();
-    let is_native = upwell_interpose::take_threads() || mapped::has_unrecorded(is_reply);
-    let listener = listener_in(&AFTER_THREADS).filter(|_| has_raced || is_native);
-    if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply, has_raced, is_native))?.is_truthy(py))? {
+    let (is_native, is_mapped) = (upwell_interpose::take_threads(), mapped::has_unrecorded(is_reply));
+    let listener = listener_in(&AFTER_THREADS).filter(|_| has_raced || is_native || is_mapped);
+    let causes = (is_reply, has_raced, is_native, is_mapped);
+    if listener.map_or(Ok(false), |listener| listener.call1(py, causes)?.is_truthy(py))? {
         mapped::forget_unrecorded();
     }
     Ok(())

@@ -332,14 +332,18 @@ class Snapshotter:
         if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
             moments.at_next(frame, take)
 
-    def _consider_threads(self, is_reply: bool, has_raced: bool, is_native: bool) -> bool:
+    def _consider_threads(self, is_reply: bool, has_raced: bool, is_native: bool, is_mapped: bool) -> bool:
         """A constructor's native ones only set things up, as MuJoCo's do its model. A task's result needs no output
         snapshot."""
         is_constructing = thread.run is not None and thread.run.kind == "constructor" and not has_raced
         if is_constructing or (self._is_capturing and not has_raced) or (is_reply and process.actor is None):
             return False
-        is_tasks_race = process.actor is None and not is_native
-        self.output_snapshots.begin(lasts=not is_tasks_race, is_race=is_tasks_race and not TaskTurns.are_on())
+        is_tasks_race = process.actor is None and not (is_native or is_mapped)
+        # A native thread is noticed whenever it runs, so one that has gone idle needs no more of them.
+        if may_go_idle := process.actor is not None and not (has_raced or is_mapped):
+            self.output_snapshots.await_calm()
+        lasts = not (is_tasks_race or may_go_idle)
+        self.output_snapshots.begin(lasts=lasts, is_race=is_tasks_race and not TaskTurns.are_on())
         if self.output_snapshots.have_begun():
             self.output_snapshots.overhead.cause = "it has threads whose order is not recorded, or a mapped file"
             native_races.note_threads()
@@ -488,9 +492,7 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
-            is_due = is_due or (
-                (not actor or bool(process.is_script and actor.background)) and self._would_end_output_snapshots()
-            )
+            is_due = is_due or ((not actor or process.is_script) and self._would_end_output_snapshots())
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
         if TaskTurns.are_on():
