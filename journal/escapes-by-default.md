@@ -39,7 +39,7 @@ A collection that comes sooner in a replay cannot be noticed in time, so [a repl
 | Locks; `SimpleQueue`; `sleep` | The thread kept its turn as it waited, and was preempted |
 | The clock of timeouts | The reading of the present |
 | `join` and `is_alive` | The lock that a thread frees as it ends |
-| The hash of futures | The standard library's use of `id` |
+| The hash of futures | An unrecorded operation, which was not traced |
 | `submit`, `put`, `lookup`, `get`, `get_one` | The request |
 | A ref's future | Its making |
 | `wait` | The request, or an earlier preemption |

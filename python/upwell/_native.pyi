@@ -1059,7 +1059,7 @@ class Nondeterminism:
     @staticmethod
     def after_threads(listener: Callable[[bool, bool, bool, bool], object], /) -> None:
         """It is called ahead of an output, if another thread has run or a file is mapped. It is told whether that is a
-        reply, and whether Python's threads have raced, native ones run, or a file is mapped. It says if it has acted."""
+        reply, and whether Python's threads have raced, native ones run, or a file is mapped. It says if it acted."""
 
     @staticmethod
     def look_at_threads() -> None:
