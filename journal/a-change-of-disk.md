@@ -35,6 +35,7 @@ So does a file or a folder that was first made on this disk after the move, unde
 
 - **That a folder which passes for another disk has none of the work's live files.** One that is mounted from another place has them all. A log that only commands had appended to was set aside, with an outsider's line (`disks/remounted_folder_loses_appended_lines.py`). Those are plain logs too now.
 - **That a rebuilt volume can be rebuilt whole.** A database that the actor had made there lost a task's row at the next crash (`sqlite/crash_after_move_drops_others_rows.py`). Hence the second exception. What others write to a file from *before* the move is still set aside with it, until the next checkpoint.
+- **That every plain log has its attribute.** One that 0.3.0 left has none, so an upgrade set it aside with another's line. A maker's mark now shows its format, and a file with an older one is not swept (`tests/recovery/test_file_marks.py`).
 - **That what is made again is synced by its name.** A folder that the replay went on to rename was not, and a power cut after the next checkpoint emptied its file. That checkpoint now syncs all that it carries.
 
 ## What it costs

@@ -25,6 +25,11 @@ So a replay no longer makes a stand-in under a user's name.
 | Trust an inode on a shared disk? | Some FUSE mounts number their files anew for each client. Every write after a move would be dropped | Only with a birth, or if one of the two folders above has kept its number |
 | A match with no birth, under another name? | The inode may have been given to a stranger's file | It must have the last bytes that the handle read or wrote |
 
+## Wrong guesses
+
+- **That only others replace a file.** A replay does so itself, if it repeats a step that was `unrecorded` or a command ([F7407](bugs/F7407-repeated-setup-drops-a-tasks-output.md)). It then goes by the path.
+- **That a reader must always have its first file.** One that had been shown nothing raised, in 2 of 110 programs whose input was published anew every 10 ms. Any version is right for that.
+
 ## What it costs
 
-An opening makes about five more system calls, and its entry is about 60 bytes longer. Writes and appends make none.
+An opening makes about ten more system calls, and its entry is about 60 bytes longer. Writes and appends make none.

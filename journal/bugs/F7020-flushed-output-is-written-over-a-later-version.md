@@ -4,8 +4,10 @@
 
 **Cause.** Writes to such a file are not logged, as they "may as well be made twice". A replay keeps them in `Handle._unsure`, and `_go_live` makes all of them again, even those of answered calls. It is the same inode, so the fix for `known/ended_actor_flushes_into_a_newer_file` would not cure this.
 
-**Fix.** Each attempt logs the *era* of its node as it first writes. Writes that a replay has left out are made again only if one was of another era, and then only if the file has nothing but their bytes, zeros or less. A logged rewriting of the file drops them.
+**Fix.** The checksum of such a file's first write is logged. Writes that a replay has left out are not made again if the file now begins otherwise, and that cannot be a power cut's doing. Nor are they if it is empty, they were all answered, and the node has lived on. Each attempt logs its node's *era* for that. A logged rewriting of the file drops them too.
 
-**Left.** After a death or a restart of the node, a file that another has emptied looks like one that a power cut has, and is written again. So is one in which the work had written the same place twice.
+**A wrong guess.** That only a power cut could make them necessary, so that they could be dropped in one era, or wherever the file had other bytes. A tester showed four ways in which that lost data (F7404, and F7406 to F7408): a replay's own bytes may differ, and it may repeat what had come before them.
+
+**Left.** Another's version is written over if it begins with the same first write, or if native code has the file's number.
 
 **Test.** `tests/bugs/files/flushed_output_is_written_over_a_later_version.py`.

@@ -4,9 +4,9 @@
 
 **Cause.** A file of over 1 MB is recorded only once a sixteenth has been read, in the step that opened it. At the first read that is not in the log, `Handle._open_real` (_worker/effects/files/handles.py) opens the path again, and does not compare the inode and birth that the log has.
 
-**Fix.** A file of up to 32 MB that an actor still has open as the opening call ends is recorded whole. Any other is opened again [by its identity](../open-files-by-identity.md), and a read raises `FileNotFoundError` if it has been replaced.
+**Fix.** Up to 4 MB of the files that an actor's call leaves open for reading are recorded as it ends. Any other is opened again [by its identity](../open-files-by-identity.md). If it has been replaced, a reader that has read nothing yet takes the new one, and any other raises `FileNotFoundError`.
 
-**Cost.** Such a file is stored once for each actor that keeps it open, until its next checkpoint.
+**Tried.** To record every such file of up to 32 MB. Six open shards then took 1.1 GB of the nodes' disks ([F7410](F7410-open-inputs-fill-the-nodes-disks.md)).
 
 **Left.** A task, or an actor with a larger file, gets that error in place of the old contents, unless a snapshot has them.
 

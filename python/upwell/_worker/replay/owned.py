@@ -167,7 +167,13 @@ def mark(path: str, work_item: str, name: str | None = None) -> None:
     """It is for the `name` that the file is to have. With no attributes, the file will be taken for another's."""
     with contextlib.suppress(OSError):
         words = *_mark_of(path, work_item, name or path), former_life.encode()
-        os.setxattr(*_attribute_of(path), b" ".join(words))
+        os.setxattr(*_attribute_of(path), b" ".join(words) + b"\n")
+
+
+def renew_mark(path: str) -> None:
+    """For the name that it has now."""
+    if is_marked(path, name := work_item_name()) and not is_marked(path, name, by_name=True):
+        mark(path, name)
 
 
 def is_marked(path: str, work_item: str, *, by_name: bool = False) -> bool:
@@ -274,10 +280,21 @@ def has(path: str) -> bool:
         return OwnFiles.has(path) or disks.is_remade(path) or disks.is_put_back(path)
 
 
+def has_any_within(path: str) -> bool:
+    """Or has had, in a folder."""
+    top = disks.place_of(path)
+    return has(path) or any(f"{it}{os.sep}".startswith(top + os.sep) for it in list(folders))
+
+
 def is_childs(path: str, size_bytes: int) -> bool:
     """Whether a child of this replay has made it again, as the first run found it."""
     with unrecorded():
         return _is_by_new_child(path) and os.lstat(path).st_size == size_bytes
+
+
+def has_started_child() -> bool:
+    """In a replay."""
+    return _forked_ns is not None
 
 
 def _is_by_new_child(path: str) -> bool:
@@ -305,12 +322,15 @@ def note_new_log(place: str, *, is_there: bool) -> None:
     if not (_handled and _nearest(place, _handled)):
         plain_logs.add(place)
         with unrecorded():
-            if is_there and disks.disk_of(place) and not was_plain_log(place):  # A mark changes its `ctime`.
+            if is_there and disks.disk_of(place) and not file_marks.has(file_marks.PLAIN_LOG, place):
                 file_marks.put(file_marks.PLAIN_LOG, place)
 
 
 def was_plain_log(place: str) -> bool:
-    """To the attempt that has last used it."""
+    """To the attempt that has last used it. Until format 39 any might be, and a maker's mark had no newline."""
+    with contextlib.suppress(OSError):
+        if not os.getxattr(place, _MAKER, follow_symlinks=False).endswith(b"\n"):
+            return True
     return file_marks.has(file_marks.PLAIN_LOG, place)
 
 
@@ -348,6 +368,8 @@ def note_handling(place: str, *, is_done: bool = False, is_changed: bool = True)
         if log in plain_logs and not is_done:
             with unrecorded():
                 file_marks.remove(file_marks.PLAIN_LOG, log)
+                if was_plain_log(log) and is_marked(log, work_item_name()):
+                    mark(log, work_item_name())
         plain_logs.discard(log)
         if is_changed:
             appended.pop(log, None)

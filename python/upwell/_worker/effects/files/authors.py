@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import contextlib
-import itertools
 import os
 import posix
 import time
+import zlib
 from os import ftruncate, lseek, pwrite, write
 from typing import Any
 
@@ -28,6 +28,8 @@ from upwell._worker.replay import (
     owned,
     repeats,
 )
+
+_BEGINNING_BYTES = 4096
 
 _era = 0
 
@@ -54,6 +56,9 @@ class Author(Handle):
         """An earlier attempt may have written what native code had drawn, which is in no log."""
         self._may_have_lost_writes = False
         """Some were made in another era."""
+        self._has_written = self._has_unanswered_writes = False
+        self._beginning: tuple[int, int] | None = None
+        """The size and the checksum of its first write, as that was really made, while nothing has replaced it."""
         super().__init__(descriptor, path, flags, token, is_real=is_real)
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
@@ -67,7 +72,7 @@ class Author(Handle):
 
     def rewind(self) -> None:
         super().rewind()
-        self._may_have_lost_writes = True
+        self._beginning = None
 
     def _write_recorded(self, data: Any) -> int:
         if not self._leaves_out(self.tell(), data):
@@ -88,6 +93,7 @@ class Author(Handle):
         self._follow_eras()
         self._may_have_lost_writes |= self.era != era()
         self._note_sample(position, data)
+        self._note_beginning(position, data)
         if not self.is_lost and self._is_over():
             return True
         if self._may_show_draw and data and Nondeterminism.has_drawn() and self._has_already(position, data):
@@ -95,8 +101,8 @@ class Author(Handle):
                 self._unsure.append((position, bytes(data)))
             return True
         if not self.is_lost and self._may_be_written():
-            if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
-                self._unsure.append((position, None if data is None else bytes(data)))
+            self._has_unanswered_writes |= not (thread.run and thread.run.finished)
+            self._unsure.append((position, None if data is None else bytes(data)))
             return True
         self._note_era()
         since, self._written_at = self._written_at, time.monotonic()
@@ -107,6 +113,19 @@ class Author(Handle):
         self._go_live(may_create=True)
         self._may_show_draw = False
         return False
+
+    def _note_beginning(self, position: int, data: Any) -> None:
+        """A replay's own bytes may differ, so only the log can say what this file began with."""
+        if not self._has_written and data and not position:
+            Recorder.note_change_site(site := self._token ^ 2)
+            if past := recall(site):
+                self._beginning = past[0]
+            elif not Recorder.is_replaying():
+                head = bytes(data[:_BEGINNING_BYTES])
+                self._beginning = record(site, (len(head), zlib.crc32(head)))
+        elif self._beginning and position < self._beginning[0]:
+            self._beginning = None
+        self._has_written = True
 
     def _follow_eras(self) -> None:
         """Its writes are not logged, but each attempt says where it has gone on with them."""
@@ -129,23 +148,38 @@ class Author(Handle):
         return super().fileno(is_kept=is_kept)
 
     def _settle_unsure(self) -> None:
-        """Only a power cut can have taken those. And another may have written a later version since."""
+        """They are made again, since a power cut may have taken them, and since this attempt's bytes may differ."""
         unsure, self._unsure = self._unsure, []
-        is_empty = self._is_orphan or not self._is_real
-        is_needed = is_empty or (self._may_have_lost_writes and not self._has_other_version(unsure))
-        for position, data in unsure if is_needed else ():
+        if self._is_real and not self._is_orphan:
+            with contextlib.suppress(OSError):
+                if self._is_exposed and self._is_readable:  # A map may have been written over them since.
+                    unsure = self._lacking(unsure) if self._may_have_lost_writes else []
+                elif not self._is_exposed and self._has_other_version():
+                    unsure = []
+        for position, data in unsure:
             ftruncate(self.descriptor, position) if data is None else write_all(self.descriptor, data, position)
 
-    def _has_other_version(self, unsure: list[tuple[int, bytes | None]]) -> bool:
-        """A power cut leaves zeros, or less. Where it has written twice, the file may have either."""
-        spans = [(position, len(data)) for position, data in unsure if data is not None]
-        if len(spans) < len(unsure) or any(sum(one) > other[0] for one, other in itertools.pairwise(spans)):
+    def _read_back(self, spans: list[tuple[int, int]]) -> list[bytes]:
+        return OwnFiles.read(procfs.link_to(self.descriptor), spans)
+
+    def _lacking(self, unsure: list[tuple[int, bytes | None]]) -> list[tuple[int, bytes | None]]:
+        """Those in whose place a power cut has left zeros, or less."""
+        writes: list[tuple[int, bytes]] = []
+        for position, data in unsure:
+            writes.clear() if data is None else writes.append((position, data))
+        found = zip(writes, self._read_back([(position, len(data)) for position, data in writes]), strict=True)
+        return [it for it, there in found if there != it[1] and it[1].startswith(there.rstrip(b"\0"))]
+
+    def _has_other_version(self) -> bool:
+        """Whether another has written it anew, or emptied it, since this was last written to."""
+        if not self._beginning:
             return False
-        with contextlib.suppress(OSError):
-            for there, (_, data) in zip(OwnFiles.read(procfs.link_to(self.descriptor), spans), unsure, strict=True):
-                if data and not data.startswith(there) and any(a and a != b for a, b in zip(there, data, strict=False)):
-                    return True
-        return False
+        size_bytes, checksum = self._beginning
+        (there,) = self._read_back([(0, size_bytes)])
+        if not there:
+            return not (self._may_have_lost_writes or self._has_unanswered_writes)
+        may_be_torn = self._may_have_lost_writes and (len(there) < size_bytes or there.endswith(b"\0"))
+        return zlib.crc32(there) != checksum and not may_be_torn
 
     def _has_already(self, position: int, data: Any) -> bool:
         """If the file has other bytes there, a reader may have seen those. The output snapshot in reserve has their

@@ -317,7 +317,7 @@ class _Change:
                 owned.note_dependence(disks.real_path(self._path))
         if source := self._original or self._linked():
             owned.note_handling(disks.real_path(source), is_done=is_done, is_changed=not self._original)
-        if self._removed:
+        if self._removed and (self._is_move or owned.has_any_within(self._removed)):
             owned.note_handling(disks.place_of(self._removed), is_done=is_done)
         if self._is_move or self._name in (*_LINKERS, *_SYMLINKERS):
             owned.note_handling(disks.place_of(self._path), is_done=is_done)
@@ -478,6 +478,8 @@ class _Change:
 
     def _perform(self, intent: _Intent) -> Any:
         value = self._act()
+        if self._is_move:  # At once, or a death would leave a file that seems to have been renamed by another.
+            owned.renew_mark(self._path)
         if self._is_claim:
             exclusive_files.mark(self._path, intent.stem)
         return value

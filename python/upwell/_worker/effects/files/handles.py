@@ -65,6 +65,8 @@ _SHARE_READ = 16
 """...and a larger one once one part in this many has been read..."""
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
+_MAX_OPEN_INPUT_BYTES = 4 << 20
+"""So much is recorded of the files that one call leaves open for reading."""
 _MAX_EXPOSED_LOG_BYTES = 32 << 10
 """A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is
 nondeterminism."""
@@ -170,8 +172,9 @@ def catch_up() -> None:
 def end_call() -> None:
     for handle in list(_inherited):
         handle.look_for_closing()
+    room_bytes = _MAX_OPEN_INPUT_BYTES
     for handle in list(by_descriptor.values()):
-        handle.keep_input()
+        room_bytes -= handle.keep_input(room_bytes)
     while _vouched_for:
         _vouched_for.pop().stop_vouching()
 
@@ -518,12 +521,15 @@ class Handle:
             last = bytes(data[-_KEPT_BYTES:])
             self._sample = position + len(data) - len(last), last
 
-    def keep_input(self) -> None:
-        """As the call that opened it ends. Later ones read on, and another may replace the file meanwhile."""
-        if self._has_looked or self._is_writable or not self._size_bytes or self._step != _current_step():
-            return
-        if self._size_bytes <= _MAX_EXPOSED_BYTES and find(self.descriptor) is self and self.era:
-            self._look(_MAX_EXPOSED_BYTES)
+    def keep_input(self, room_bytes: int) -> int:
+        """As the call that opened it ends. Later ones read on, and another may replace the file meanwhile. Returns
+        the room that it takes."""
+        is_due = not (self._has_looked or self._is_writable) and self._step == _current_step() and self.era
+        if not (is_due and 0 < self._size_bytes <= room_bytes and find(self.descriptor) is self):
+            return 0
+        with contextlib.suppress(OSError):
+            self._look(room_bytes, is_optional=True)
+        return self._size_bytes
 
     def readall(self) -> bytes:
         return self.read()
@@ -559,7 +565,7 @@ class Handle:
                 self._tell()
         return data if wanted_bytes < 0 else data[:wanted_bytes]
 
-    def _look(self, limit_bytes: int) -> None:
+    def _look(self, limit_bytes: int, *, is_optional: bool = False) -> None:
         """Records all that the file holds, or else enough to know it by."""
         if self._has_looked:
             return
@@ -569,7 +575,12 @@ class Handle:
             if isinstance(past[0], bytes | Summary):
                 rewrites.note_read(self._name)
             return self._look_again(past[0])
+        if is_optional and not self._is_real:
+            self._has_looked = False
+            return None
         self._go_live()
+        if not (self._is_real or self._is_writable):
+            self._require_path()
         size_bytes, _ = version = _version(self.descriptor)
         if (
             self._is_writable
@@ -804,8 +815,6 @@ class Handle:
         return self.descriptor
 
     def _prepare_for_native_writes(self, *, is_kept: bool) -> None:
-        if self._is_readable:
-            self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
             # Interception goes ahead of what native code appends, and most who ask for such a number only lock or read.
             if not self.is_trace and not (self._flags & os.O_APPEND and Nondeterminism.has_interception()):
@@ -1034,7 +1043,7 @@ class Handle:
             found = file.find_near(path, self._resembles, is_thorough=is_thorough)
         else:
             return path
-        if found or not is_known or (not self._is_writable and self._is_alike(path)):
+        if found or not is_known or (not self._is_writable and self._would_do(path)):
             return found or path
         reason = "The file that was open has been replaced" if disks.exists(path) else os.strerror(errno.ENOENT)
         raise FileNotFoundError(errno.ENOENT, reason, self._name)
@@ -1045,10 +1054,11 @@ class Handle:
             return OwnFiles.read(path, [(position, len(data))]) == [data] if data else not os.path.getsize(path)
         return False
 
-    def _is_alike(self, path: str) -> bool:
-        """Whether it may be a copy of an input, as when that has been fetched again."""
+    def _would_do(self, path: str) -> bool:
+        """For a reader. Any file would until it has read something, and then only one that may be a copy."""
         with contextlib.suppress(OSError):
-            return os.path.getsize(path) == self._size_bytes and bool(self._sample[1]) and self._resembles(path)
+            size_bytes = os.path.getsize(path)
+            return not (self._sample[1] or self._is_copy) or (size_bytes == self._size_bytes and self._resembles(path))
         return False
 
     def _return_to(self, path: str, flags: int = 0) -> None:

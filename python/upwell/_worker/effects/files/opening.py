@@ -18,7 +18,7 @@ from os import open as open_for_real
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core import procfs
+from upwell._core import procfs, recording
 from upwell._core.recording import exempted, replayed, site_of, unrecorded
 from upwell._native import Nondeterminism, Recorder, Shim
 from upwell._worker.effects.files import (
@@ -416,6 +416,7 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         place, file = _where_it_was(first, path), first.file()
         file = None if owned.is_rebuilt(place) or disks.is_remade(place) else file
         is_there = file is not None and file.is_at(place)
+        file = None if not is_there and _may_have_repeated_changes() else file
     owned.note_opening(place, flags, is_afresh=is_afresh, is_there=is_there)
     is_lost = descriptor is not None
     if flags & os.O_TRUNC:
@@ -431,6 +432,12 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         handle.note_lost_contents()
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
+
+
+def _may_have_repeated_changes() -> bool:
+    """Whether this replay may itself have removed or replaced a file, in what no log covers."""
+    step = input_stream.step if (input_stream := Recorder.input_stream()) else b""
+    return step in (recording.step_with_unrecorded, recording.step_with_timings) or owned.has_started_child()
 
 
 def _written_by(first: _Opened, path: str) -> str:
@@ -580,6 +587,7 @@ def _record_temporary_files(tempfile: Any) -> None:
             def make() -> int:
                 descriptor = open_for_real(path, flags & ~os.O_EXCL, 0o600)
                 _require_ownership(fstat(descriptor), name)
+                disks.sync(descriptor)
                 return descriptor
 
             token = site_of(name)
