@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import functools
 import os
 import pickle
 import sys
@@ -235,7 +236,13 @@ class Worker:
                     function, begin = self._tasks.begin(run, label)
                 else:
                     function = actor.begin_call(run, label)
-                    if actor.midway is not None:
+                    if process.mender:
+                        if actor.midway is not None:
+                            args, *needed = actor.midway.arguments
+                            opened = label, returns, args, needed
+                            function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                        actor.marks.arguments = args, *needed
+                    elif actor.midway is not None:
                         function, args = actor.go_on, pickle.dumps((label,))
                         opened = label, returns, args, needed
                 if "torch" in sys.modules:
@@ -272,6 +279,7 @@ class Worker:
             function = None  # It would pass for a leak of what it has captured.
             self._tasks.end(run)
         else:
+            actor.marks.arguments = ()
             actor.end_call()
             checkpoint = self.policy.with_reply(actor, run, checkpoint)
         if self._surroundings.folders:
@@ -342,7 +350,7 @@ class Worker:
             gpus.keep(self._session, actor_state.gpus_of(checkpoint))
             code = actor_state.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
-            actor = self._become_actor(order, code, payload)
+            actor = self._become_actor(order, code, payload, actor_state.heeded_by(checkpoint))
             actor.restore(checkpoint)
             self._output.owner = actor.settings.description or self._output.owner
         except Exception as error:
@@ -355,9 +363,11 @@ class Worker:
             restoring.give_way(self._session)
         self._run(run)
 
-    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> ActorInstance:
+    def _become_actor(
+        self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming, heeded: int = 0
+    ) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
-        loaded = self._library.load(payload)
+        loaded = self._library.load(payload, heeded)
         self._output.owner = loaded.target.__name__
         checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
         process.actor = ActorInstance(order, checkpointer, loaded, self, self._past_turns)
