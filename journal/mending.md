@@ -36,12 +36,12 @@ Functions get their new code in place, by what [`upwell replay`](replay-under-a-
 | Clear the caches of JAX and `functools` | Another list. A cache may also hold the only copy of some state |
 | **Accept the kinds that are exact, by the source, and follow each edited name to its users** | Chosen. The others were not built |
 
-`carrying_over.py` has the kinds. `uses.py` walks back from an edited name through callers, aliases and functions that return it. The edit is refused if that ends at an import, a constructor, a wrapper that is not known to be transparent, or a process that takes no edits. A method of an unknown object is taken for any method of that name, so a doubt is a refusal. Only the files that have a word on the way are parsed.
+`carrying_over.py` has the kinds. `uses.py`, which `upwell replay` asks too, walks back from an edited name through callers, aliases and functions that return it. The edit is refused if that ends at an import, a constructor, a wrapper that is not known to be transparent, or a process that takes no edits. A method of an unknown object is taken for any method of that name, so a doubt is a refusal. Only the files that have a word on the way are parsed.
 Processes note just what the source cannot show: which of the script's functions may be running, which of its globals exist, and that there is a child or a detached actor.
 
 **The price** is false refusals, for which there is `--force`. With a `DataLoader`'s workers, any method of a plain class is refused. So is all that a jitted function calls.
 
-**What the source hides.** A function that is reached only by `getattr`, or that a library calls back from a constructor, is not followed. An edit of it is applied, and what the old one had given stays.
+**What the source hides.** A constructor may reach a method with no name in the source, as `model(x)` does `forward`. An edit of that is applied, and what the old one had given stays ([U7800](bugs/U7800-reload-keeps-what-a-called-object-gave.md)).
 
 `tests/test_mending_at_random.py` compares a mended job, which loses its script's or its learner's process, with plain Python that is started on the edited files. That is stricter than switching code in place, since any value that was derived from the old code shows.
 

@@ -382,6 +382,57 @@ def test_a_mended_call_has_savepoints_in_pickles_and_goes_on_from_one(own_cluste
     assert own_cluster.command("wait", "run") == "253\n"
 
 
+def test_everyday_mends_need_no_force(shared_cluster, tmp_path):
+    files = {
+        "job.py": """
+            import json, os, time
+            import numpy as np, ray, lab
+
+            class Policy(lab.Base):
+                pass
+
+            @ray.remote
+            def rollout(step, policy=None):
+                return lab.Report(step, (policy or Policy()).act(step))
+
+            def summary(values):
+                return {"mean": round(float(np.mean(values)), 1), "path": os.path.join("a", "b")}
+
+            def main():
+                began, rewards = time.time(), []
+                for step in range(5):
+                    report = ray.get(rollout.remote(step, *[Policy()] * (step % 2)))
+                    rewards.append(report.reward)
+                    if step == 4:
+                        print(time.time() > began, json.dumps(rewards), np.array(rewards).max(), summary(rewards)["me"])
+
+            if __name__ == "__main__":
+                main()
+        """,
+        "lab.py": """
+            class Report:
+                def __init__(self, step, reward):
+                    self.reward = reward
+
+            class Base:
+                def act(self, step):
+                    assert step != 1
+                    return step
+        """,
+    }
+    write_files(tmp_path, files)
+    shared_cluster.command("submit", "--name", "everyday", "--pause-on-error", tmp_path / "job.py")
+    await_pause(shared_cluster, "everyday")
+    edit(tmp_path / "job.py", "    pass", "    def act(self, step):\n        return 10 * super().act(step * 2)")
+    edit(tmp_path / "job.py", "lab.Report(", "lab.Longer(")
+    edit(tmp_path / "lab.py", "class Base", "class Longer(Report):\n    pass\n\nclass Base")
+    shared_cluster.command("resume", "everyday", "--reload")
+    until(lambda: "the script raised KeyError" in shared_cluster.command("explain", "everyday"))
+    edit(tmp_path / "job.py", '"me"', '"mean"')
+    shared_cluster.command("resume", "everyday", "--reload")
+    assert shared_cluster.command("wait", "everyday") == "True [0, 20, 40, 60, 80] 80 40.0\n"
+
+
 def test_a_paused_job_can_be_stopped_and_one_that_did_not_ask_never_pauses(shared_cluster, tmp_path):
     script = write_files(tmp_path, {"job.py": "import ray\nray.get(ray.remote(lambda: 1 / 0).remote())"}) / "job.py"
     assert shared_cluster.run("submit", "--wait", script).returncode == 1

@@ -208,7 +208,7 @@ def is_accepted(cluster, folder, seed):
     moment, victim = draw.choice(["before", "during", "after"]), draw.randrange(2)
     project, flags = write_files(folder / "project", before), ["--working-dir", "."] * draw.randrange(2)
     cluster.run("submit", "--name", name, "--pause-on-error", *flags, "train.py", gate, 0, STEPS, 0, cwd=project)
-    until(lambda: "paused: " in cluster.run("logs", name).stdout)
+    until(lambda: {"paused:", "pids"} <= set(cluster.run("logs", name).stdout.split()))
     suffer("before")
     write_files(project, mended(after))
     if refusal := cluster.run("resume", name, "--reload").stderr:

@@ -97,6 +97,15 @@ LAB = """\
     class Server:
         def answer(self): return helper()
     def helper(): return 27
+
+    class Table:
+        def __init__(self, kind): self.first = getattr(self, kind)()
+        def linear(self): return 29
+        def __hash__(self): return 30
+
+    async def poll():
+        while await ready(): print(28)
+    def begin(): asyncio.create_task(poll())
 """
 FILES = {
     "/p/job.py": SCRIPT,
@@ -173,6 +182,9 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
         ("count = 23", "count = 0", "count: the job may have changed"),
         ("self.at = 24", "self.at = 0", "World.reset: it is used by World.__init__"),
         ("return 25", "return 0", "World.serve: it is given to threading.Thread"),
+        ("return 29", "return 0", "Table.linear: it is used by Table.__init__"),
+        ("return 30", "return 0", "Table.__hash__: Python calls it unseen"),
+        ("print(28)", "print(0)", "poll: the loop that is started"),
         ("def serve(self): return 26", "pass", "serve: it cannot be taken away"),
         (
             "class Reach(World):",
@@ -186,6 +198,19 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
 def test_any_other_is_refused_by_name(old, new, expected):
     found = obstacles(old, new)
     assert any(expected in it for it in found), found
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "lab.Server.options(lifetime='detached').remote()",
+        "lab.Server.options(deterministic=True).remote()",
+        "subprocess.run([sys.executable, 'evaluate.py'])",
+    ],
+)
+def test_an_edit_is_refused_if_the_job_may_go_on_to_start_what_takes_none(monkeypatch, line):
+    monkeypatch.setitem(FILES, "/p/job.py", f"{SCRIPT}    {line}\n")
+    assert "takes no edits" in obstacles("return 27", "return 0")[0]
 
 
 @pytest.mark.parametrize(

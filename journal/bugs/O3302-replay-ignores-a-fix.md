@@ -12,7 +12,7 @@
 
 **Tests.** `debugging/replay_ignores_a_fix.py`, `tests/test_replay_edits.py`.
 
-**Limits.** The replay says so for each of these: a function that was running in its snapshot, has been renamed, or has other closure variables; and a script's variables, since no source of a script is kept. It does not say that a snapshot keeps a value that another module took by `from ... import`, that an older release's snapshot runs as it was, or that `py_modules` do.
+**Limits.** The replay says so for each of these: a function that was running in its snapshot, has been renamed, or has other closure variables; and a script's variables, since no source of a script is kept. It does not say that a snapshot keeps a value that another module took by `from ... import`, or that an older release's snapshot runs as it was.
 
 **A second reading** tried eleven edits, with and without a snapshot. Eleven of the 22 replays ran the edit, two said that it was left out, and **nine ignored it in silence**.
 With or without a snapshot, those are a constant or a table that was taken by `from ... import`, and a constant from which another in the class's module is computed. A snapshot also keeps such a one in any module, a deleted assignment, and a dataclass's default.

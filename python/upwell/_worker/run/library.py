@@ -22,6 +22,8 @@ from upwell._worker.run.inheritance import Inheritance
 from upwell._worker.run.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from upwell._native import Incoming, ObjectRef, Run, Session
     from upwell._worker.steps.mending import Mender
 
@@ -88,7 +90,7 @@ class Library:
                     each.inheritance.note_names(each.target, each.definitions)
             return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
 
-    def load(self, payload: Incoming, heeded: int = 0) -> Loaded:
+    def load(self, payload: Incoming, heeded: Callable[[], int] = int) -> Loaded:
         """`heeded` counts the job's answers that an actor had taken when it was pickled."""
         if is_error(payload):
             raise exception_of(payload)
@@ -100,7 +102,7 @@ class Library:
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
             if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
-                self._mender(attachment).begin_loading(heeded)
+                self._mender(attachment).begin_loading(heeded())
             fingerprint = self._make_room(parcel)
             unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)

@@ -51,6 +51,8 @@ from upwell._worker.steps.results import FAILED, results_of
 from upwell._worker.steps.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from upwell._native import Failure, Incoming, Outgoing
     from upwell._worker.drill.probe import Probe
     from upwell._worker.steps.task_context import Opened, Outcome
@@ -350,7 +352,7 @@ class Worker:
             gpus.keep(self._session, actor_state.gpus_of(checkpoint))
             code = actor_state.code_of(checkpoint)
             (payload,) = self._session.get([code], None)
-            actor = self._become_actor(order, code, payload, actor_state.heeded_by(checkpoint))
+            actor = self._become_actor(order, code, payload, functools.partial(actor_state.heeded_by, checkpoint))
             actor.restore(checkpoint)
             self._output.owner = actor.settings.description or self._output.owner
         except Exception as error:
@@ -364,7 +366,7 @@ class Worker:
         self._run(run)
 
     def _become_actor(
-        self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming, heeded: int = 0
+        self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming, heeded: Callable[[], int] = int
     ) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
         loaded = self._library.load(payload, heeded)

@@ -24,7 +24,7 @@ from upwell._native import ObjectRef, Recorder, Session, TaskContext
 from upwell._worker.replay import contents
 from upwell._worker.replay.spawning import pinned
 from upwell._worker.steps.taken_edits import TakenEdits
-from upwell.exceptions import GetTimeoutError, RayTaskError
+from upwell.exceptions import GetTimeoutError, RaySystemError, RayTaskError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -228,7 +228,7 @@ class Mender:
         """A value may name a class or a module that an edit has added."""
         try:
             return get()
-        except (AttributeError, ImportError) as error:
+        except RaySystemError as error:
             if isinstance(error, RayTaskError) or (count := replayed(_AFTER_FAILURE, self._latest)) <= self.heeded:
                 raise
         self._heed(count)

@@ -20,6 +20,7 @@ from upwell._worker.steps.syntax_trees import (
     ancestors_of,
     is_remote,
     is_remote_code,
+    module_name_of,
     name_of,
     names_of,
     parent_of,
@@ -28,6 +29,7 @@ from upwell._worker.steps.syntax_trees import (
 )
 
 CONSTRUCTORS = "__init__", "__new__", "__post_init__", "__init_subclass__", "__set_name__"
+_PLAIN_SPECIAL_METHODS = "__call__", "__getitem__", "__repr__", "__str__", "__enter__", "__exit__", "__ray_shutdown__"
 _PROPERTIES = "property", "setter", "getter", "deleter"
 _TRANSPARENT = {*_PROPERTIES, "staticmethod", "classmethod", "abstractmethod", "override", "final", "wraps", "partial"}
 _TRANSPARENT |= {"contextmanager", "asynccontextmanager", "remote", "method", "unrecorded"}
@@ -42,6 +44,9 @@ _CARRIERS = (
     ast.Subscript | ast.List | ast.Tuple | ast.Set | ast.Dict | ast.IfExp | ast.BoolOp | ast.Starred | ast.keyword
 )
 _CARRIERS |= ast.ListComp | ast.DictComp | ast.GeneratorExp | ast.NamedExpr
+_HOLDING: dict[object, str] = {("lifetime", "detached"): pauses.DETACHED, ("deterministic", True): pauses.DETERMINISTIC}
+_CHILDREN = r"""\bfork\(|["'](spawn|forkserver)["']"""
+"""A child that is spawned later reads the script from its file."""
 _COMMAND = "a Python command of"
 
 
@@ -132,9 +137,20 @@ class Uses:
         for name, uses in self._spread(edited, follows_submissions=False):
             user = ".".join(names_of(name.definition)) if name.definition else name.word
             it = "it" if name == edited else f"it is used by {user}, which"
-            if (node := name.definition) and name.kind is not Kind.FACTORY:
-                if node.name in CONSTRUCTORS and not self._progress.has_raised_in(name.file, node):
+            if (
+                (node := name.definition)
+                and name.kind is not Kind.FACTORY
+                and not self._progress.is_running(name.file, node)
+            ):
+                if node.name in CONSTRUCTORS:
                     yield f"{it} has run already. Give living instances an attribute by their class, or by --run"
+                elif (
+                    name == edited
+                    and node.name.startswith("__")
+                    and node.name.endswith("__")
+                    and node.name not in _PLAIN_SPECIAL_METHODS
+                ):
+                    yield "Python calls it unseen, and what it has given may have been kept"
                 for decorator in (each for each in node.decorator_list if not self.is_transparent(name.file, each)):
                     yield f"{it} has @{ast.unparse(decorator)}, and that may keep a trace or a result"
                 if node.name in _TRACED_METHODS and isinstance(name.scope, ast.ClassDef) and self._traces:
@@ -147,6 +163,8 @@ class Uses:
                     yield f"{it} has been used at {at}, which is not run again"
                 elif is_edited and node and _yields(node) and not self._ends_with_its_step(use):
                     yield f"the generator that it makes at {at} may be under way"
+                elif is_edited and node and _is_left_looping(node, use):
+                    yield f"the loop that is started at {at} may be under way"
 
     def _holders_of(self, edited: Name) -> Iterator[str]:
         """The processes that take no edits. Any object or function may have been passed to one."""
@@ -164,11 +182,13 @@ class Uses:
 
     @functools.cached_property
     def _holders(self) -> list[tuple[str, str]]:
-        runners = set(self._sources.matching(r"subprocess|os\.(system|popen|exec|spawn)"))
-        commands = [(_COMMAND, os.path.basename(it)) for it in runners & set(self._sources.matching(_COMMANDS))]
-        return sorted(
-            {*self._progress.holders, *commands, *((pauses.CHILD, "") for _ in self._sources.matching(r"\bfork\("))}
-        )
+        """Those that there are, and those that the source may go on to make."""
+        matching = self._sources.matching
+        runners = set(matching(r"subprocess|os\.(system|popen|exec|spawn)")) & set(matching(_COMMANDS))
+        found = {*self._progress.holders, *((_COMMAND, os.path.basename(it)) for it in runners)}
+        found.update((pauses.CHILD, "") for _ in matching(_CHILDREN))
+        found.update(it for path in matching("detached|deterministic") for it in _holders_in(self._sources[path]))
+        return sorted(found)
 
     @functools.cached_property
     def _traces(self) -> bool:
@@ -231,6 +251,9 @@ class Uses:
                 seen.update(more)
 
     def _uses_of(self, name: Name) -> Iterator[_Use]:
+        for file, node in self._sources.nodes_named("getattr", name.file.path):
+            if isinstance(call := parent_of(node), ast.Call) and _may_look_up(call, name):
+                yield _use_of(file, call, name.kind)
         for file, node in self._sources.nodes_named(name.word, name.file.path):
             if isinstance(node, ast.alias) and isinstance(name.scope, ast.Module):
                 others = (name._replace(word=node.asname, file=file, scope=file.tree),) if node.asname else ()
@@ -250,6 +273,16 @@ class Uses:
 
 def _is_librarys(file: File, alias: ast.alias) -> bool:
     return bool(file.library_of(ast.Name(alias.asname or alias.name)))
+
+
+def _may_look_up(getting: ast.Call, name: Name) -> bool:
+    """As `getattr(rewards, settings.reward)` may any function of that module."""
+    owner, key, *_ = *getting.args, None, None
+    if owner is None or isinstance(key, ast.Constant):
+        return getattr(key, "value", None) == name.word
+    if isinstance(name.scope, ast.ClassDef):
+        return name_of(owner) == "self" and name.scope in scopes_of(getting)
+    return isinstance(name.scope, ast.Module) and name_of(owner) == module_name_of(name.file.path)
 
 
 def _may_mean(file: File, node: ast.Name | ast.Attribute, name: Name) -> bool:
@@ -327,6 +360,28 @@ def _is_builtin(call: ast.Call) -> bool:
 
 def _yields(function: Function) -> bool:
     return any(isinstance(it, ast.Yield | ast.YieldFrom) and scopes_of(it)[0] is function for it in ast.walk(function))
+
+
+def _is_left_looping(function: Function, use: _Use) -> bool:
+    """As by a pool's `submit`, or by `create_task`."""
+    is_task = (
+        isinstance(function, ast.AsyncFunctionDef)
+        and use.runs
+        and not isinstance(parent_of(parent_of(use.node)), ast.Await)
+    )
+    is_left = is_task or (use.taker is not None and not use.is_submitted and not _is_builtin(use.taker))
+    return is_left and any(isinstance(it, ast.While) for it in ast.walk(function))
+
+
+def _holders_in(file: File) -> Iterator[tuple[str, str]]:
+    """The actors that take no edits, by their options."""
+    for node in (it for it in ast.walk(file.tree) if isinstance(it, ast.keyword)):
+        kind, call = _HOLDING.get((node.arg, getattr(node.value, "value", None))), parent_of(node)
+        if kind and isinstance(call, ast.Call):
+            owner = call.func.value if isinstance(call.func, ast.Attribute) and call.func.attr == "options" else None
+            name = name_of(owner) if owner else getattr(parent_of(call), "name", "")
+            if any(isinstance(it, ast.ClassDef) for it in file.by_word.get(name, ())) or name[:1].isupper():
+                yield kind, name
 
 
 def _keeps_nothing(file: File, decorator: ast.AST) -> bool:
