@@ -7,8 +7,9 @@ from collections.abc import Callable
 from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core.process import attached, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
+from upwell._core.serialization import forwarded, received
 from upwell._native import Capturer, ObjectRef
 from upwell._worker.checkpoint.image.pace import chosen_interval_s
 from upwell._worker.checkpoint.image.writing import COPY_COST_S_PER_BYTE, NOT_KEPT
@@ -23,8 +24,8 @@ _LEAST_INTERVAL_S = 2.0
 _RETRY_S = 10.0
 _QUIET_DROPS = 4
 _SHARE = 0.025
-_CALLERS = "_run", "call"
-"""What calls a method for the first time, and after a restore."""
+_CALLERS = "_run", "perform", "call"
+"""What calls a method for the first time, in a job that may pause, and after a restore."""
 _HOOKS = "__upwell_save__", "__getstate__", "__reduce__", "__reduce_ex__"
 _WITHOUT_PARTS = bool, int, float, complex, str, bytes, range, type(None), ObjectRef, ActorHandle
 
@@ -41,6 +42,8 @@ class Midway(NamedTuple):
     frames: list[Frame]
     counts: Any = None
     """Of its prints, and of its updates of metrics."""
+    arguments: tuple[Any, ...] = ()
+    """Their payloads, if it may pause and begin again. A call that is resumed is not sent them."""
 
     def run(self, instance: Any, method: str) -> Any:
         for frame in self.frames:
@@ -54,6 +57,8 @@ class Midway(NamedTuple):
 class Marks:
     def __init__(self, pickle: Callable[[Midway], Outgoing]) -> None:
         self._pickle = pickle
+        self.arguments: tuple[Any, ...] = ()
+        """Of the running call, as `Midway` has them."""
         self._run: Run | None = None
         self._due_s = 0.0
         self._is_working = False
@@ -83,7 +88,8 @@ class Marks:
             if (cursor := capturer.cursor()) is None:  # It has yet to get past its history.
                 return
             with unrecorded():
-                state: Any = self._pickle(Midway(run.id, cursor, saved))
+                arguments = tuple(received(forwarded(it)) for it in self.arguments)
+                state: Any = self._pickle(Midway(run.id, cursor, saved, arguments=arguments))
         except Exception as error:
             self._due_s, self._is_working = time.monotonic() + _RETRY_S, False
             name = f"{type(instance).__name__}.{thread.label}"
@@ -113,6 +119,8 @@ def _frames_from(top: FrameType, run: Run, instance: Any) -> list[Frame]:
         stack.append(caller)
     if stack[-1].f_code is not method.__code__ or not caller or caller.f_code.co_name not in _CALLERS:
         raise NotAtRestError("it was reached from outside the method")
+    if process.mender and any(process.mender.has_replaced(it.f_code) for it in stack):
+        raise NotAtRestError("its file has been edited since the call began")
     try:
         saved = [Frame.of(frame) for frame in reversed(stack)]
     except NotAtRestError:
