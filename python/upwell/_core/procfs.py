@@ -87,14 +87,17 @@ def link_to(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
 
-def listening_ports() -> frozenset[int]:
-    """Of TCP, in this process's network."""
-    ports = set()
+def others_ports() -> frozenset[int]:
+    """Those of TCP on which another process listens, in this one's network."""
+    ports, own = set(), set()
+    for descriptor in descriptors():
+        with contextlib.suppress(OSError):
+            own.add(os.fsencode(os.readlink(link_to(descriptor))))
     for table in "net/tcp", "net/tcp6":
         with contextlib.suppress(FileNotFoundError), io.BufferedReader(io.FileIO(f"/proc/self/{table}")) as lines:
             rows = map(bytes.split, itertools.islice(lines, 1, None))
             listeners = itertools.takewhile(lambda it: it[3] == _LISTENING, rows)  # They come first.
-            ports |= {int(row[1].rpartition(b":")[2], 16) for row in listeners}
+            ports |= {int(row[1].rpartition(b":")[2], 16) for row in listeners if b"socket:[%s]" % row[9] not in own}
     return frozenset(ports)
 
 

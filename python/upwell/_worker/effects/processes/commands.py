@@ -421,7 +421,7 @@ class _Child:
     def __init__(self, token: int, watch: _Watch, trace: _Trace | None, in_cluster: cluster_children.Command) -> None:
         self.token, self._watch, self._trace, self.in_cluster = token, watch, trace, in_cluster
         self.is_idler = trace is not None and not trace.is_lost()
-        self.earlier_ports = replayed(site_of(token, "ports"), exempted(unrecorded()(procfs.listening_ports)))
+        self.earlier_ports = replayed(site_of(token, "ports"), exempted(unrecorded()(procfs.others_ports)))
         """A server on one of these is not this child."""
         self.is_exposed = False
         """Something that is not recorded may talk to it, so a replay starts it again."""

@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from upwell._native import Nondeterminism
+from upwell._native import Nondeterminism, Recorder
 
 Call = tuple[Any, tuple[Any, ...], tuple[Any, ...]]
 """The function's key, its arguments, and its result if it had one."""
@@ -25,6 +25,8 @@ class Callbacks:
     def __init__(self) -> None:
         self.calls: list[Call] = []
         """Of the running statement."""
+        self.is_recorded = False
+        """Whether that is."""
         self._functions: dict[Any, Callable[..., Any]] = {}
         self._past: Iterator[Call] = iter(())
         self._next_past: Sequence[Call] = ()
@@ -39,11 +41,16 @@ class Callbacks:
                 self.calls.append(past)
                 return past[2][0]
             self._has_called, outcome = True, []
+            is_logged = key and len(self.calls) < _MAX_CALLS
+            # A replay will make this call again, so what it reads and does is recorded, though its statement is not.
+            was_paused = Recorder.set_paused(False) if is_logged and self.is_recorded else None
             try:
                 outcome.append(callback(*args))
                 return outcome[0]
             finally:
-                if key and len(self.calls) < _MAX_CALLS:
+                if was_paused is not None:
+                    Recorder.set_paused(was_paused)
+                if is_logged:
                     self.calls.append((key, args, tuple(it for it in outcome if type(it) in _PLAIN)))
                 else:
                     self._has_unlogged = True
@@ -63,8 +70,7 @@ class Callbacks:
                 self._functions[key](*args)
 
     def end_transaction(self) -> bool:
-        """Returns whether any was called. What they read is not recorded, so the process is saved with its next
-        output."""
+        """Returns whether any was called. Its native code was not watched, so the next output has a snapshot."""
         has_called, has_unlogged = self._has_called, self._has_unlogged
         self._has_called = self._has_unlogged = False
         if has_called:

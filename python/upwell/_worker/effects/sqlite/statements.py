@@ -270,7 +270,7 @@ class Session:
         self, connection: Any, frame: FrameType | None, statement: Statement, logged: _Found | None = None
     ) -> tuple[Outcome, Any]:
         """Also returns the cursor that has the rest of the rows, if there is one."""
-        verb = statement.verb
+        verb, _callbacks_of(connection).is_recorded = statement.verb, frame is not None
         self._end_batch()
         self.has_shown_row &= connection.in_transaction
         self._has_defined |= verb in _DEFINITIONS
@@ -765,7 +765,7 @@ class Session:
         """`count` rows have been given, of which `last` was the last."""
         found, checksum = self._find(frame, query.text, count, parameters=query.parameters) if frame else (None, 0)
         if isinstance(found, Outcome):
-            _call_back_again(connection, found)
+            _callbacks_of(connection).make_again(found.calls)
             return found, None
         if cursor not in self._queries:
             with self.use, native_reads.unseen():
@@ -776,6 +776,7 @@ class Session:
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
                     outside.report_change(f"a long query's result in {self.path}")
             (callbacks := _callbacks_of(connection)).begin_statement()
+            callbacks.is_recorded = frame is not None
             outcome = Outcome(*_batch_of(cursor), checksum=checksum)._replace(calls=tuple(callbacks.calls))
         if not connection.in_transaction:
             callbacks.end_transaction()
@@ -784,7 +785,7 @@ class Session:
         return outcome, cursor
 
     def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
-        _call_back_again(connection, outcome)
+        _callbacks_of(connection).make_again(outcome.calls)
         if outcome.copy:
             self._skip_copy(connection, statement, outcome.copy, outcome.disk)
             return
@@ -930,12 +931,6 @@ def _give_inputs(connection: Any, past: Outcome) -> None:
 
 def _callbacks_of(connection: Any) -> Callbacks:
     return connection._upwell_setup.dice.callbacks  # type: ignore[no-any-return]
-
-
-def _call_back_again(connection: Any, past: Outcome) -> None:
-    if past.calls:
-        with unrecorded():
-            _callbacks_of(connection).make_again(past.calls)
 
 
 def _roll_back(connection: Any) -> None:
