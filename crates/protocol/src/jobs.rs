@@ -136,6 +136,16 @@ pub struct Request {
     pub is_spread: bool,
     /// No other will do.
     pub node: Option<NodeId>,
+    pub asker: Asker,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Asker {
+    Program,
+    /// It does not end with its program, and is never parked.
+    Detached,
+    /// It would wait for this if its job went on.
+    Parked,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

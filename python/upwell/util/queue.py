@@ -5,12 +5,13 @@ from __future__ import annotations
 import asyncio
 import collections
 import contextlib
+import functools
 import math
 import os
 import queue
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from upwell._core.cancel import cancel
@@ -256,19 +257,22 @@ async def _comes(event: asyncio.Event, timeout: float | None, deadline: float | 
     now = replayed(_CLOCK, time.time)
     deadline = deadline or now + timeout
     while True:
+        was_paused = process.mender.watch_for_pause() if process.mender else bool
         with contextlib.suppress(asyncio.TimeoutError):
             if now <= deadline and (event.is_set() or await asyncio.wait_for(event.wait(), deadline - now)):
                 return deadline
-        if not Mark.notes or (left_s := replayed(_PARKING, lambda: _left_after_parking_s(timeout))) <= 0:
+        if not Mark.notes or (left_s := replayed(_PARKING, functools.partial(_time_left_s, timeout, was_paused))) <= 0:
             return None
         deadline = (now := replayed(_CLOCK, time.time)) + left_s
 
 
 @exempted
-def _left_after_parking_s(timeout: float) -> float:
-    """A timeout counts from when its job is back, as that of a `get` does. A log of format 38 has no such question."""
+def _time_left_s(timeout: float, was_paused: Callable[[], bool]) -> float:
+    """A timeout counts from when its job goes on, as that of a `get` does. A log of format 38 has no such question."""
     if Recorder.is_replaying() or not process.actor:
         return 0
+    if was_paused():
+        return timeout
     with unrecorded():
         begins_in_s = JobNotes.timeouts_begin_in_s(os.environ["UPWELL_SOCKET"], process.actor.driver)
     return 0 if begins_in_s is None else begins_in_s + timeout

@@ -1,6 +1,6 @@
 # Bug O4350: fixed.
 """A trainer's simulators are blocked on a full buffer when its script ends. They hold their CPUs for good, with no
-warning, so the next job never starts. They should end within seconds."""
+warning, so the next job never starts. They should give way within seconds, and end with the job's deletion."""
 
 from tools.commands import *
 
@@ -28,6 +28,7 @@ def main():
     start(3, 2)
     assert command("submit", "--wait", "--dir", DIR, script("job.py", JOB), 10 if CONTROL else 10**6)[0] == 0
     started, _ = ray.wait([ray.remote(lambda: None).remote()], timeout=45)
+    cli("delete", "job.py")
     return differs((len(started), bool(until(lambda: cli("list", "actors", "--json").strip() == "[]"))), (1, True))
 
 

@@ -1,6 +1,6 @@
 //! Tells a watcher of the jobs that a node's shards list, and of the metrics that they keep. It can only read.
 
-use upwell_protocol::jobs::{Holdings, JobQuery, JobReport, Listing, Page, Request};
+use upwell_protocol::jobs::{Asker, Holdings, JobQuery, JobReport, Listing, Page, Request};
 use upwell_protocol::{Bundle, CallerId, GroupSpec, Lsn, Placement, Resources, Strategy, Time, codec};
 use upwell_store::tables::{WorkItem, jobs};
 
@@ -27,10 +27,11 @@ pub(crate) fn answer<'a>(now: Time, shards: impl Iterator<Item = &'a Shard>, que
         JobQuery::HasUnended => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_unended())),
         JobQuery::HasLingering => codec::encode(&shards.iter().any(|it| it.lingering.has_any(now, &it.shard_log))),
         JobQuery::Requests => {
-            let mut requests = Vec::new();
+            let mut requests = Vec::<Request>::new();
             for shard in shards {
                 for request in shard.shard_log.tables().open_work_items().filter_map(|it| request_of(shard, it)) {
-                    if requests.len() < MAX_REQUESTS && !requests.contains(&request) {
+                    let alike = || requests.iter().filter(|it| it.asker == request.asker).count();
+                    if !requests.contains(&request) && alike() < MAX_REQUESTS {
                         requests.push(request);
                     }
                 }
@@ -89,13 +90,21 @@ fn add_holdings(now: Time, shard: &Shard, holdings: &mut Holdings) {
     }
 }
 
-/// What is in a group waits only for its own program, and so does what is suspended.
+/// What is in a group waits only for its own program. What is suspended waits for nothing, unless it has been parked.
 fn request_of(shard: &Shard, work_item: &WorkItem) -> Option<Request> {
     let (tables, spec) = (shard.shard_log.tables(), work_item.spec());
-    let may_rest = tables.may_suspend(work_item) || is_parked_task(tables, work_item);
-    if work_item.is_dead() || work_item.is_detached || spec.group().is_some() || may_rest {
+    if work_item.is_dead() || spec.group().is_some() {
         return None;
     }
+    let is_busy = || work_item.indices().rev().any(|index| work_item.is_open(index));
+    let rests = tables.may_suspend(work_item) || tables.absences().driver_of(spec.id.group()).is_some();
+    let asker = match rests {
+        true if tables.is_parked(spec.driver) && (work_item.group().is_some() || is_busy()) => Asker::Parked,
+        true => return None,
+        false if work_item.is_detached => Asker::Detached,
+        false if is_parked_task(tables, work_item) => Asker::Parked,
+        false => Asker::Program,
+    };
     let (driver, group) = (spec.driver, spec.id.group());
     if let Some(whole @ GroupSpec { strategy, bundles }) = work_item.group() {
         let vacant = bundles.iter().zip(tables.groups().layout(group, whole)).filter(|(_, site)| site.is_none());
@@ -104,12 +113,12 @@ fn request_of(shard: &Shard, work_item: &WorkItem) -> Option<Request> {
             rest.iter().for_each(|bundle| first.resources.add(&bundle.resources));
             bundles.truncate(1);
         }
-        let waits = !bundles.is_empty() && tables.absences().driver_of(group).is_none();
-        return waits.then_some(Request {
+        return (!bundles.is_empty()).then_some(Request {
             driver,
             bundles,
             is_spread: *strategy == Strategy::StrictSpread,
             node: None,
+            asker,
         });
     }
     let demand = work_item.demand();
@@ -124,6 +133,7 @@ fn request_of(shard: &Shard, work_item: &WorkItem) -> Option<Request> {
             bundles: vec![Bundle { resources: demand.resources.clone(), selector }],
             is_spread: false,
             node,
+            asker,
         }
     })
 }

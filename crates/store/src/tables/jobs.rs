@@ -147,6 +147,12 @@ impl Job {
     pub fn has_ended(&self) -> bool {
         self.ending.is_some()
     }
+
+    /// Since its end, its actors have been asked for their room, and have kept it.
+    pub fn is_in_the_way(&self) -> bool {
+        let since_end = self.turn.as_ref().zip(self.ending.as_ref()).filter(|(turn, end)| turn.since_ms > end.at_ms);
+        since_end.is_some_and(|(turn, _)| turn.standing == Standing::Unparkable)
+    }
 }
 
 /// `None` until its script has been submitted. An ending that is not saved yet is left out.
@@ -245,6 +251,7 @@ fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
         (Standing::Running, Standing::Parked) if job.has_ended() => {
             Some("the job's actors are still busy, and are being parked while other work wants their room\n")
         }
+        (Standing::Parked, Standing::Unparkable) if job.has_ended() => None,
         (Standing::Queued, Standing::Running) => None,
         (Standing::Running, Standing::Parked | Standing::MadeWay { .. }) => {
             Some("the job is being parked, to make room for a more urgent one\n")

@@ -232,7 +232,7 @@ pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
 
 /// Fails the calls and kills that were sent to an actor that is lost, and frees its name.
 pub(super) fn mourn(d: &mut Delivery, actor: ActorId) {
-    succession::mourn_actor(d, actor);
+    succession::free_name(d, actor);
     let doomed = sorted(unanswered(d.tables).filter(|(_, target)| *target == actor).map(|(task, _)| task));
     doomed.into_iter().for_each(|task| give_up(d, task));
 }

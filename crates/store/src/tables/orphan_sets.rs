@@ -49,6 +49,8 @@ pub enum Ruling {
     Expel(Vec<ShardId>),
     /// The same for all the actors of a program that is over. Its groups stay, for the sake of their hooks.
     EndActors(Vec<ShardId>),
+    /// Has them give back the names of those actors, and of the job's groups.
+    Unname(Vec<ShardId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +67,7 @@ pub(super) enum Word {
     /// As `Closed`, and it is known that no work is left.
     Over,
     Expel,
+    Unname,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -264,6 +267,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             end_all(d, Some(own), &ActorMessage::Orphan);
             (shards, Word::Expel)
         }
+        Ruling::Unname(shards) => (shards, Word::Unname),
         Ruling::Answer { poll, is_busy } => {
             let quiet_since = quiet.remove(&driver).or(Some(poll)).filter(|_| !is_busy);
             quiet.extend(quiet_since.map(|since| (driver, since)));
@@ -292,6 +296,13 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
 pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word) {
     match word {
         Word::Question(poll) => d.effects.push(Effect::Polled(driver, poll)),
+        Word::Unname => {
+            let is_ward = |actor| d.tables.orphan_sets.wards.get(&driver).is_some_and(|it| it.contains(actor));
+            let is_group = |it: &WorkItem| it.group().is_some() && it.spec().driver == driver && !it.is_detached;
+            let named = Vec::from_iter(d.tables.succession.named_actors());
+            let own = named.iter().filter(|it| is_ward(*it) || d.tables.work_item(it.task).is_some_and(is_group));
+            Vec::from_iter(own).into_iter().for_each(|actor| super::succession::free_name(d, *actor));
+        }
         Word::Answer { poll, quiet_since } => {
             d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
         }

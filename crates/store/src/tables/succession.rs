@@ -63,8 +63,8 @@ pub(super) fn give_back(d: &mut Delivery, actor: ActorId, key: String, killer: O
     }
 }
 
-/// Frees the name of an actor that is lost, if this shard owns it.
-pub(super) fn mourn_actor(d: &mut Delivery, actor: ActorId) {
+/// Of an actor that is lost, or whose job has ended, if this shard owns it.
+pub(super) fn free_name(d: &mut Delivery, actor: ActorId) {
     if let Some(Name { key, .. }) = d.tables.succession.won.get(&actor) {
         give_back(d, actor, key.clone(), None);
     }

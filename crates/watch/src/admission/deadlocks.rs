@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::jobs::{Request, Standing};
+use upwell_protocol::jobs::{Asker, Request, Standing};
 use upwell_protocol::{CallerId, NodeInfo, Resources};
 
 use super::{Scene, has_enough};
@@ -20,7 +20,9 @@ impl Scene {
     /// The jobs to park, so that the most senior program that can be helped goes on.
     pub(super) fn break_deadlock(&self, requests: &[Request]) -> Vec<(CallerId, Standing)> {
         let requests =
-            Vec::from_iter(requests.iter().filter(|it| !self.is_waiting(it.driver) && !self.is_lingering(it.driver)));
+            Vec::from_iter(requests.iter().filter(|it| {
+                it.asker == Asker::Program && !self.is_waiting(it.driver) && !self.is_lingering(it.driver)
+            }));
         // Each that can have all it asks for will end, and leave the others more.
         let mut stuck = BTreeSet::from_iter(requests.iter().map(|it| it.driver));
         while let still = BTreeSet::from_iter(requests.iter().filter(|it| !self.fits(it, &stuck)).map(|it| it.driver))
@@ -66,12 +68,14 @@ impl Scene {
     /// Beside what is detached, and what these programs and the asker hold.
     pub(super) fn fits(
         &self,
-        Request { driver, bundles, is_spread, node }: &Request,
+        Request { driver, bundles, is_spread, node, asker }: &Request,
         holders: &BTreeSet<CallerId>,
     ) -> bool {
         let room_on = |site: &Site| {
             let mut room = site.info.resources.clone();
-            let stays = |holder: &Option<CallerId>| holder.is_none_or(|it| it == *driver || holders.contains(&it));
+            let stays = |holder: &Option<CallerId>| {
+                holder.is_none_or(|it| (it == *driver && *asker != Asker::Detached) || holders.contains(&it))
+            };
             site.lasting.iter().filter(|(holder, _)| stays(holder)).for_each(|(_, held)| room.subtract(held));
             room
         };
@@ -128,6 +132,7 @@ mod tests {
                 bundles,
                 is_spread: false,
                 node: None,
+                asker: Asker::Program,
             }));
         }
         let lasting = scene.holdings.iter().map(|(holder, it)| (*holder, it.lasting.clone())).collect();

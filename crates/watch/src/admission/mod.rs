@@ -121,8 +121,8 @@ impl Scene {
         let unended = earliest_first.iter().filter(|job| job.ending.is_none()).map(|job| job.driver).zip(0..).collect();
         let names = earliest_first.iter().map(|job| (job.driver, jobs::name(job).to_owned())).collect();
         let lingerers = earliest_first.iter().filter(|job| job.ending.is_some() && job.may_have_actors);
-        let is_parked = |job: &JobReport| job.turn.as_ref().is_some_and(|turn| turn.standing.is_parked());
-        let lingerers = lingerers.map(|job| Lingerer { driver: job.driver, is_parked: is_parked(job) }).collect();
+        let since_ms = |job: &JobReport| job.turn.as_ref().filter(|it| it.standing.is_parked()).map(|it| it.since_ms);
+        let lingerers = lingerers.map(|job| Lingerer { driver: job.driver, parked_since_ms: since_ms(job) }).collect();
         let now_ms = (unix_s() * 1e3) as u64;
         Scene {
             capacity,

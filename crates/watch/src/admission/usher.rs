@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::{thread, time::Duration};
 
-use upwell_protocol::jobs::{JobQuery, Request, Standing};
+use upwell_protocol::jobs::{Asker, JobQuery, Request, Standing};
 use upwell_protocol::{CallerId, Command, NodeId, TaskId, View};
 
 use super::Scene;
@@ -77,7 +77,8 @@ fn end_deadlock(
     patience: &mut Patience,
 ) -> Result<Vec<CallerId>, Error> {
     let (view, requests) = (line.view()?, requests(line)?);
-    if requests.iter().all(|it| it.driver == requests[0].driver) {
+    let mut askers = requests.iter().filter(|it| it.asker == Asker::Program).map(|it| it.driver);
+    if askers.next().is_none_or(|first| askers.all(|it| it == first)) {
         return Ok(Vec::new());
     }
     let mut scene = Scene::of(line)?;

@@ -27,7 +27,7 @@ T = TypeVar("T")
 
 PARKED = os.EX_TEMPFAIL
 _SPARE_STORE_BYTES = 256 << 20
-_LINGER_S = 60
+_LINGER_S = 120
 """A simulator that loops would otherwise keep the allocation for as long as results are retained."""
 _CALL = "gathering at "
 """In the notice, ahead of the first node's address: the others are to say where they will listen."""

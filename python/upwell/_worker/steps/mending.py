@@ -244,12 +244,16 @@ class Mender:
                 if isinstance(error, RayTaskError) or not replayed(_WAS_PAUSED, partial(self._was_paused, answers)):
                     raise
 
+    def watch_for_pause(self) -> Callable[[], bool]:
+        """What tells whether the job is paused, or has been since this call."""
+        return partial(self._was_paused, len(self._answers))
+
     @exempted
     def _was_paused(self, answers: int) -> bool:
         with unrecorded():
             is_paused = bool(waiting_steps(self._notes, self._session, answers)) and not self._notes.has_ended()
-        self._latest(is_forced=is_paused)
-        return is_paused
+        self._latest(is_forced=True)
+        return is_paused or len(self._answers) > answers  # The step that had paused may have ended since its answer.
 
     def has_waited_in(self, frame: FrameType) -> bool:
         return _function_of(frame) in self._waiters and _is_users(frame)

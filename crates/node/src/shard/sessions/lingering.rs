@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 
 use upwell_protocol::jobs::Description;
-use upwell_protocol::{CallerId, Duration, Time, earliest};
+use upwell_protocol::{CallerId, Duration, ShardId, Time, earliest};
 use upwell_store::tables::Record;
+use upwell_store::tables::jobs::Job;
 use upwell_store::tables::orphan_sets::{self, Ruling};
 
 use crate::context::Context;
@@ -18,6 +19,8 @@ use crate::shard::log::{ShardLog, retention};
 const REPEAT_GAP: Duration = Duration::from_secs(8);
 /// Most jobs' actors have gone by then.
 const BRIEF: Duration = Duration::from_secs(3);
+/// After this the names of its actors and groups are free, so that the job can be run again.
+const NAMES_LAST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Lingering(BTreeMap<CallerId, EndedJob>);
@@ -28,6 +31,8 @@ struct EndedJob {
     due_at: Option<Time>,
     /// That time does not count.
     parked_since: Option<Time>,
+    /// Unless the job has asked for its own time to linger.
+    unname_at: Option<Time>,
 }
 
 impl Lingering {
@@ -44,13 +49,15 @@ impl Lingering {
     pub fn handle_end(&mut self, cx: &Context, shard_log: &ShardLog, driver: CallerId) {
         let linger = match shard_log.tables().jobs().get(driver) {
             Some(job) if !job.has_ended() => return,
-            Some(job) if job.description.linger_ms == Some(Description::UNTIL_RETENTION) => Some(retention(cx)),
+            Some(job) if lingers_by_default(job) => Some(retention(cx)),
             Some(job) => job.description.linger_ms.map(Duration::from_millis),
             None if shard_log.tables().deleted_jobs().contains(&driver) => Some(Duration::ZERO),
             None => return,
         };
         let due_at = linger.map(|linger| cx.now + linger);
-        let job = self.0.entry(driver).or_insert(EndedJob { ended_at: cx.now, due_at, parked_since: None });
+        let is_by_default = shard_log.tables().jobs().get(driver).is_some_and(lingers_by_default);
+        let unname_at = is_by_default.then_some(cx.now + NAMES_LAST);
+        let job = self.0.entry(driver).or_insert(EndedJob { ended_at: cx.now, due_at, parked_since: None, unname_at });
         (job.due_at, job.parked_since) = (earliest([job.due_at, due_at]), None);
     }
 
@@ -61,13 +68,20 @@ impl Lingering {
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         self.0.retain(|driver, job| {
+            if job.unname_at.take_if(|at| *at <= cx.now).is_some()
+                && orphan_sets::has_wards(shard_log.tables(), *driver)
+            {
+                shard_log.commit(cx, Record::OrphanSet(*driver, Ruling::Unname(all_shards(cx))));
+            }
             let tables = shard_log.tables();
             if tables.jobs().parked().contains(driver) {
                 job.parked_since.get_or_insert(cx.now);
                 return true;
             }
             if let Some(since) = job.parked_since.take() {
-                job.due_at = job.due_at.map(|at| at + (cx.now - since));
+                let is_in_the_way =
+                    tables.jobs().get(*driver).is_some_and(|it| lingers_by_default(it) && it.is_in_the_way());
+                job.due_at = job.due_at.map(|at| if is_in_the_way { cx.now } else { at + (cx.now - since) });
             }
             let has_wards = orphan_sets::has_wards(tables, *driver);
             if job.due_at.is_none_or(|at| at > cx.now) {
@@ -76,14 +90,24 @@ impl Lingering {
             if !has_wards || tables.jobs().get(*driver).is_some_and(|job| !job.has_ended()) {
                 return false;
             }
-            let shards = cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect();
-            shard_log.commit(cx, Record::OrphanSet(*driver, Ruling::Expel(shards)));
+            shard_log.commit(cx, Record::OrphanSet(*driver, Ruling::Expel(all_shards(cx))));
             job.due_at = Some(cx.now + REPEAT_GAP);
             true
         });
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.0.values().filter(|job| job.parked_since.is_none()).filter_map(|job| job.due_at).min()
+        self.0
+            .values()
+            .filter_map(|job| earliest([job.due_at.filter(|_| job.parked_since.is_none()), job.unname_at]))
+            .min()
     }
+}
+
+fn lingers_by_default(job: &Job) -> bool {
+    job.description.linger_ms == Some(Description::UNTIL_RETENTION)
+}
+
+fn all_shards(cx: &Context) -> Vec<ShardId> {
+    cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect()
 }
