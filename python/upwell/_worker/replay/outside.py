@@ -406,16 +406,16 @@ def may_write_otherwise() -> bool:
 
 def takes_writes_as_they_are() -> bool:
     """Whether there is no such cause just now. Whoever brings one must revoke the permits of runs of appends."""
-    return not (native_races.may_compare() or open_transactions.by_connection or _has_drawn() or Races.has_any())
+    may_race = Races.has_any() or races.has_suspects()
+    return not (native_races.may_compare() or open_transactions.by_connection or _has_drawn() or may_race)
 
 
 def has_raced() -> bool:
     """Whether the work item's changes may rest on an order that no log has."""
     if children.is_child or not process.is_worker or not Recorder.is_recording():
         return False
-    if Races.has_any():
-        races.note_change()
-    elif not process.actor:
+    races.note_change()
+    if not Races.has_any() and not process.actor:
         Nondeterminism.look_at_threads()
     return Races.has_any()
 

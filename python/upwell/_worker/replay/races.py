@@ -21,15 +21,17 @@ from typing import Any
 from upwell._core import objects
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
-from upwell._native import Races, Recorder, TaskContext, TaskTurns
+from upwell._native import AppendRun, Races, Recorder, TaskContext, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import locks
+from upwell._worker.replay.contents import lock_for_real, unlock_for_real
 from upwell._worker.replay.spawning import here
 
 _WAITS = objects.get.__code__, objects.wait.__code__
 _INHERITED = site_of("inherited")
 _COUNTS_AT_ONCE = site_of("a daemon thread counts from its start")
+_MAX_LOOKS, _LOOK_GAP_S = 400, 0.005
 _MAX_LINES = 32
 """Of the user's, between a waiter's start and its first wait."""
 
@@ -41,8 +43,8 @@ class _Here(threading.local):
 
 _here = _Here()
 waiters: set[int] = set()
-_tried: set[int] = set()
-"""The threads that are on trial as waiters, or have been."""
+_suspects: set[_Trial] = set()
+"""Of the threads that have yet to pass as waiters, or have failed to."""
 
 
 def install() -> None:
@@ -60,9 +62,15 @@ def note() -> None:
 
 
 def note_change() -> None:
-    """Ahead of one to the outside. A thread that has yet to fail its trial may come first in a replay."""
-    if _tried:
+    """Ahead of one to the outside. When a trial ends depends on timing, and every run must compare the same writes. So
+    it waits for those that are under way. Any thread that is no waiter by then may come first in a replay."""
+    if _suspects and not all(it.may_pass() for it in list(_suspects)):
+        Races.set_has_any(True)
         Races.note()
+
+
+def has_suspects() -> bool:
+    return bool(_suspects)
 
 
 def is_harmless(thread: threading.Thread) -> bool:
@@ -79,10 +87,11 @@ def prelude(starter: FrameType | None, *, is_daemon: bool, takes_turns: bool = F
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
         note_waiters()
-        # When its trial fails depends on timing, and a replay must compare the same writes. 0.3.0's logs lack the flag.
-        if Recorder.decide(_COUNTS_AT_ONCE, not Recorder.is_replaying()):
-            Races.set_has_any(True)
-        return _Trial().begin
+        trial = _Trial()
+        if Recorder.decide(_COUNTS_AT_ONCE, not Recorder.is_replaying()):  # 0.3.0's logs lack the flag.
+            _suspects.add(trial)
+            AppendRun.revoke_permits()
+        return trial.begin
     Races.note()
     locks.follow_waits()
     return _begin_racer
@@ -131,7 +140,7 @@ def end_thread() -> None:
     sys.settrace(None)
     sys.setprofile(None)
     waiters.discard(threading.get_ident())
-    _tried.discard(threading.get_ident())
+    _suspects.difference_update([it for it in list(_suspects) if it.ident == threading.get_ident()])
     Races.end_thread()
 
 
@@ -154,10 +163,29 @@ class _Trial:
     """Until it waits for a ref, a waiter calls only the user's own functions, and takes one piece of work."""
 
     _lines = _takes = 0
+    ident: int | None = None
+    _awaited: Any = None
+    """The queue from which it is taking its work."""
+
+    def __init__(self) -> None:
+        self._verdict = _thread.allocate_lock()
+        lock_for_real(self._verdict)
+
+    def may_pass(self) -> bool:
+        """It waits for the verdict, unless the thread has nothing to do. A waiter waits for no other."""
+        is_waiter, idle_looks = threading.get_ident() in waiters, 0
+        for _ in range(_MAX_LOOKS):
+            if lock_for_real(self._verdict, True, 0 if is_waiter else _LOOK_GAP_S):
+                unlock_for_real(self._verdict)
+                return self not in _suspects
+            idle_looks = idle_looks + 1 if self._awaited and self._awaited.empty() else 0
+            if is_waiter or idle_looks > 1 or self.ident == threading.get_ident():
+                break
+        return is_waiter
 
     def begin(self) -> None:
         _here.is_programs = True
-        _tried.add(threading.get_ident())
+        self.ident = threading.get_ident()
         sys.settrace(self._look)
         sys.setprofile(self._look)
 
@@ -168,9 +196,12 @@ class _Trial:
         sys.settrace(None)
         sys.setprofile(None)
         if not (is_waiting and self._takes and _has_lock_to_release(frame)):
+            unlock_for_real(self._verdict)
             locks.follow_waits()
             return Races.follow_thread()
         waiters.add(threading.get_ident())
+        _suspects.discard(self)
+        unlock_for_real(self._verdict)
         return Races.begin_waiter()
 
     def _is_idle(self, frame: FrameType, event: str, callee: Any) -> bool:
@@ -180,5 +211,7 @@ class _Trial:
         if event == "c_call":
             self._takes += 1
             is_take = callee.__name__ == "get" and isinstance(getattr(callee, "__self__", None), _queue.SimpleQueue)
+            self._awaited = callee.__self__ if is_take else None
             return is_take and self._takes == 1
+        self._awaited = None
         return self._lines <= _MAX_LINES
