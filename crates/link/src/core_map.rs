@@ -19,7 +19,7 @@ pub const MAX_MESSAGE_BYTES: usize = 4096 - 3 * WORD_BYTES;
 
 #[repr(C)]
 pub struct CoreMap {
-    /// The node has been signalled to end. It comes first, since older engines find the rest from the end.
+    /// The node has just been signalled to end. It comes first, since older engines find the rest from the end.
     is_shutting_down: AtomicU64,
     mailboxes: [Mailbox; CpuSet::MAX_CPU],
     /// No core from this one on is anybody's.
@@ -95,8 +95,8 @@ impl CoreMap {
     }
 
     /// Only for the node.
-    pub fn note_shutdown(&self) {
-        self.is_shutting_down.store(1, Relaxed);
+    pub fn set_shutting_down(&self, is_so: bool) {
+        self.is_shutting_down.store(is_so.into(), Relaxed);
     }
 
     pub fn is_shutting_down(&self) -> bool {

@@ -11,6 +11,7 @@ use tracing::{error, info, warn};
 use upwell_link::Spinner;
 use upwell_link::boot::{monotonic_ns, this_boot};
 use upwell_link::memory;
+use upwell_link::shutdown::SIGNAL_SPREAD;
 use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::debug::Inquiry;
 use upwell_protocol::jobs::JobQuery;
@@ -163,6 +164,8 @@ pub struct EventLoop<C> {
     disk_max_wait: Duration,
     ending: Option<Result<Ending, Error>>,
     stops_once_files_are_closed: bool,
+    /// Its signal may have been for the whole machine. If it is still here by then, that was a drain.
+    may_shut_down_until: Option<Time>,
 }
 
 impl<C: Core> EventLoop<C> {
@@ -271,6 +274,7 @@ impl<C: Core> EventLoop<C> {
             disk_max_wait: options.timeouts.hung_disk(),
             ending: None,
             stops_once_files_are_closed: false,
+            may_shut_down_until: None,
         })
     }
 
@@ -380,6 +384,9 @@ impl<C: Core> EventLoop<C> {
     }
 
     fn read(&mut self, now: Time, events: &Events) -> Result<(), Error> {
+        if self.may_shut_down_until.take_if(|until| *until <= now).is_some() {
+            self.blobs.store.arena.core_map().set_shutting_down(false);
+        }
         for event in events {
             match tokens::kind(event.token()) {
                 tokens::PEERS => self.peers.notice(event),
@@ -390,7 +397,8 @@ impl<C: Core> EventLoop<C> {
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
                 tokens::SIGNALS if signals::stop_request_count() == 1 => {
-                    self.blobs.store.arena.core_map().note_shutdown();
+                    self.blobs.store.arena.core_map().set_shutting_down(true);
+                    self.may_shut_down_until = Some(now + SIGNAL_SPREAD * 2);
                     self.inbox.push(Input::Terminate)
                 }
                 tokens::SIGNALS if signals::stop_request_count() == 2 && self.core.has_files_to_close() => {

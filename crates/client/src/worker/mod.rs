@@ -166,7 +166,7 @@ impl Worker<'_> {
         let checkpoint =
             checkpoint.map(|state| submitter.stage(host, state, Digest::default, &mut blobs)).transpose()?;
 
-        if values.iter().any(|value| value.is_error) {
+        if shutdown::has_had_child() || values.iter().any(|value| value.is_error) {
             shutdown::look_at_children();
         }
         let mut state = submitter.exchange.open()?;

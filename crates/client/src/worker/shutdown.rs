@@ -17,6 +17,7 @@ use upwell_link::shutdown::{SIGNAL_SPREAD, may_have_caused};
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
 static HAS_SIGN: AtomicBool = AtomicBool::new(false);
+static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);
 /// Some children whose ends are no sign, since this process has signalled them or has already waited that out.
 static EXPLAINED: [AtomicI32; 1021] = [const { AtomicI32::new(0) }; 1021];
 
@@ -48,7 +49,16 @@ pub fn note_end_in(info: &libc::siginfo_t) {
     }
 }
 
-/// Ahead of a failure, which may have come of a child's pipe, with no wait for that child.
+pub fn note_child() {
+    HAS_HAD_CHILD.store(true, SeqCst);
+}
+
+/// As far as interception has seen. A worker that has had none spares each result a system call.
+pub(crate) fn has_had_child() -> bool {
+    HAS_HAD_CHILD.load(SeqCst)
+}
+
+/// Ahead of a failure or a result, which may have come of a child's pipe, with no wait for that child.
 pub fn look_at_children() {
     // SAFETY: all zeros are valid details, and only those are written to.
     let info = unsafe {

@@ -179,6 +179,7 @@ struct Hooks;
 
 impl upwell_interpose::Children for Hooks {
     fn prepare(&self, is_claimed: bool) {
+        upwell_client::shutdown::note_child();
         let has_cluster = output_snapshots::gate().is_some();
         if is_followed(is_claimed || !has_cluster) && !self.wants(is_claimed) {
             SAVES_NOTHING.store(!has_cluster, SeqCst);
