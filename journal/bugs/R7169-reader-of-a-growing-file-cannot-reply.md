@@ -4,6 +4,6 @@
 
 **Cause.** An image holds each open file of under 64 MB, and is refused if the file changes during that copy (crates/snapshot/src/image/files.rs:442). A file that keeps growing always does. The work needs output snapshots for its thread, so nothing can leave it.
 
-**Fix.** A file that is open only for reading is taken at the length that it had at the pause. It may have grown since, if two readings of that much agree. A file that another process keeps rewriting in place is still an obstacle.
+**Fix.** A file that is open only for reading is taken at the length that it had at the pause. It may have grown since, if two readings of that much agree. For one that is rewritten in place, see [R7504](R7504-reader-of-a-rewritten-file-cannot-reply.md).
 
 **Test.** `tests/bugs/concurrency/reader_of_a_growing_file_cannot_reply.py`.

@@ -72,7 +72,7 @@ pub struct Options<'a> {
     /// Whether its descendants come back with it, rather than are declined.
     pub carries_children: bool,
     /// Whether it does without unusual POSIX timers, a deleted working folder, what is on its way to a socket, and
-    /// any children that are not carried.
+    /// any children that are not carried. It then also takes an input that has changed since the pause.
     pub is_last_resort: bool,
     /// Whether they then stand still.
     pub hold: tree::Hold,

@@ -105,6 +105,7 @@ impl<'a> WorkItem<'a> {
         let earlier: Result<Vec<_>, _> = earlier.map(Index::read).collect();
         let earlier = earlier.map_err(|error| Declined::Failed(format!("of an earlier one, {error}")))?;
         let mut files = FileCatalog::new(earlier.iter().flat_map(Index::files).collect(), self.paused_at)?;
+        files.lets_inputs_change = self.options.is_last_resort;
         files.segments = self.copies.map_or(&[], |copies| &copies.tree.segments);
         let (descriptors, paths) = self.descriptors.describe(&open, &mut files)?;
         let mappings = complete(frozen.mappings()?, maps::parse(self.listing)?, self.options)?;

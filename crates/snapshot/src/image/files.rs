@@ -296,6 +296,8 @@ pub struct FileCatalog<'a> {
     known: Vec<&'a NeededFile>,
     /// Whether the libraries among those are taken to be unchanged, as they are between output snapshots.
     pub trusts_libraries: bool,
+    /// Whether an input may change as it is read, as one does that another process keeps rewriting.
+    pub lets_inputs_change: bool,
     pub segments: &'a [Segment],
     /// The place among the files of each of those that has been added.
     added_segments: Vec<(usize, FileId)>,
@@ -309,6 +311,7 @@ impl<'a> FileCatalog<'a> {
             files: Vec::new(),
             known,
             trusts_libraries: false,
+            lets_inputs_change: false,
             segments: &[],
             added_segments: Vec::new(),
             boot: boot()?,
@@ -442,8 +445,12 @@ impl<'a> FileCatalog<'a> {
         let is_settled = stamp.changed + CLOCK_GRAIN < SystemTime::now();
         let latest = file.metadata()?;
         let has_changed = (self.paused_at..=SystemTime::now()).contains(&Stamp::of(&latest, self.boot).changed);
-        let may_have_grown = purpose == Purpose::Read && latest.len() > bytes;
-        if purpose != Purpose::Written && has_changed && !(may_have_grown && digest_of(&file, bytes)? == digest) {
+        let has_only_grown = || latest.len() > bytes && digest_of(&file, bytes).is_ok_and(|it| it == digest);
+        let may_change = || match purpose {
+            Purpose::Read => self.lets_inputs_change || has_only_grown(),
+            _ => purpose == Purpose::Written,
+        };
+        if has_changed && !may_change() {
             return Err(io::Error::other("it changed while the image was being written"));
         }
         let needed = NeededFile {

@@ -51,6 +51,7 @@ impl Surveyor {
     ) -> Result<Survey, Declined> {
         let mut catalog = FileCatalog::new(self.files.iter().map(|(file, _)| file).collect(), SystemTime::now())?;
         (catalog.trusts_libraries, catalog.segments) = (true, &tree.segments);
+        catalog.lets_inputs_change = true; // Only another can change one now, and the process would see that anyway.
         self.layout.refresh(options, &mut catalog)?;
         self.members.retain(|slot, _| tree.living.iter().any(|member| member.slot == *slot));
         let mut items = self.layout.items.clone();

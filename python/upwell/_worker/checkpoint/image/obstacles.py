@@ -13,6 +13,9 @@ from upwell._core import procfs
 from upwell._native import ChildChanges, Nondeterminism, SnapshotDeclined
 from upwell._worker.replay import notices
 
+_CHANGED_INPUT = "it changed while the image was being written"
+_LEFT_AS_LAST_RESORT = " on its way ", _CHANGED_INPUT
+
 
 class Obstacles:
     def __init__(self) -> None:
@@ -30,11 +33,13 @@ class Obstacles:
 
     @contextlib.contextmanager
     def awaiting_writer(self) -> Iterator[None]:
-        """Only that looks at the mappings of a process with children, and at theirs."""
+        """Only that reads inputs, and looks at the mappings of a process with children, and at theirs."""
         try:
             yield
         except SnapshotDeclined as refusal:
             if getattr(refusal, "mapping", None) and all(it.mapping != refusal.mapping for it in self._late):
+                self._late.append(refusal)
+            elif _CHANGED_INPUT in str(refusal) and not any(_CHANGED_INPUT in str(it) for it in self._late):
                 self._late.append(refusal)
             raise
         self._late.clear()
@@ -69,7 +74,7 @@ def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dic
     if is_about_children:
         Nondeterminism.note_left_children(procfs.children())
     were_carried = is_about_children and options.pop("carries_children", False)
-    may_go = is_about_children or not refusal.is_passing or " on its way " in str(refusal)
+    may_go = is_about_children or not refusal.is_passing or any(it in str(refusal) for it in _LEFT_AS_LAST_RESORT)
     return may_go and (_set(options, "is_last_resort") or were_carried)
 
 
