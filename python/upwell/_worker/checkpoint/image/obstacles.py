@@ -37,9 +37,7 @@ class Obstacles:
         try:
             yield
         except SnapshotDeclined as refusal:
-            if getattr(refusal, "mapping", None) and all(it.mapping != refusal.mapping for it in self._late):
-                self._late.append(refusal)
-            elif _CHANGED_INPUT in str(refusal) and not any(_CHANGED_INPUT in str(it) for it in self._late):
+            if (subject := _late_subject(refusal)) and subject not in map(_late_subject, self._late):
                 self._late.append(refusal)
             raise
         self._late.clear()
@@ -63,6 +61,10 @@ class Obstacles:
             notices.warn(
                 "left out", f"has been recovered without something that no snapshot holds: {self.left_out[0]}."
             )
+
+
+def _late_subject(refusal: SnapshotDeclined) -> str | None:
+    return _CHANGED_INPUT if _CHANGED_INPUT in str(refusal) else getattr(refusal, "mapping", None)
 
 
 def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dict[str, Any]) -> bool:
