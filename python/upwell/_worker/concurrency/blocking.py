@@ -34,6 +34,8 @@ if TYPE_CHECKING:
 _AROUND_USERS_CODE = "wait_for", "as_completed", "map", "result_iterator"
 """The waits whose time also runs while a predicate does, or whoever takes their items."""
 _WORK = site_of("time spent within a timeout")
+_ENDING_TIMEOUT_S = 0.5
+"""The finalizers of a thread's variables may be waiting for whoever asks whether it is alive."""
 
 
 def intercept(turns: Turns) -> None:
@@ -180,7 +182,7 @@ def _intercept_threads() -> None:
     def finish(thread: threading.Thread) -> None:
         """It has only its own variables left to free. One from a pickle has never been started."""
         if here.logical_thread and thread.ident is not None:
-            join_for_real(thread)
+            join_for_real(thread, _ENDING_TIMEOUT_S)
 
     def join(thread: threading.Thread, timeout: float | None = None) -> None:
         logical_thread, other = here.logical_thread, getattr(thread, "_upwell_logical_thread", None)

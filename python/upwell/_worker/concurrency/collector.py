@@ -28,8 +28,12 @@ class CollectorPause:
             gc.set_threshold(self._threshold)
         self._threshold = 0
 
-    def end_if_costly(self) -> None:
-        if self._threshold and _peak_kib() > self._limit_kib:
+    def is_on(self) -> bool:
+        return bool(self._threshold)
+
+    def review(self, *, is_replay_over: bool) -> None:
+        """The last turn that is replayed may go on for hours."""
+        if self.is_on() and (is_replay_over or _peak_kib() > self._limit_kib):
             self.end()
 
 

@@ -332,14 +332,15 @@ class Turns:
         )
 
     def _monitor(self) -> None:
-        """Watches for as long as any logical thread waits for a turn."""
+        """Watches for as long as any logical thread waits for a turn, or a replayed one lasts."""
         seen, since, clock, stopped_s = None, 0.0, WakingClock(), 0.0
         with contextlib.suppress(SessionLost):
             while True:
-                if not self._queue and not self.script.turns:
+                if not (self._queue or self.script.turns or self.script.collector_pause.is_on()):
                     lock_for_real(self._alarm)
                 with self.mutex:
                     holder, now, awake = self.holder, time.monotonic(), clock.elapsed_s()
+                    self.script.collector_pause.review(is_replay_over=not (holder or self.script.turns))
                     if seen != (seen := (self._taken, holder and holder.point)):
                         is_new_turn = holder and holder.point == self._taken_point
                         since = clock.reading_at(self._taken_at) if is_new_turn else awake
@@ -483,7 +484,6 @@ class Turns:
         self._wake_next()
 
     def _watch_replay(self, holder: LogicalThread | None, held_s: float) -> None:
-        self.script.collector_pause.end_if_costly()
         if holder is None:
             return self._look_for_stall(held_s)
         preemption = None if holder.is_pinned else holder.due_preemption()
