@@ -47,6 +47,10 @@ pub enum Ruling {
     Close(Vec<ShardId>),
     /// Has these shards end the actors that a job's work has made, busy or not.
     Expel(Vec<ShardId>),
+    /// The same for all the actors of a program that is over. Its groups stay, for the sake of their hooks.
+    EndActors(Vec<ShardId>),
+    /// Has them give back the names of those actors, and of the job's groups.
+    Unname(Vec<ShardId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +67,7 @@ pub(super) enum Word {
     /// As `Closed`, and it is known that no work is left.
     Over,
     Expel,
+    Unname,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,7 +188,7 @@ pub fn ends_with(tables: &Tables, driver: CallerId, actor: ObjectId) -> bool {
     tables.orphan_sets.made.get(&driver).is_some_and(|made| made.contains(&actor.task.actor()))
 }
 
-pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
+pub fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
     let own = actors(tables, driver)
         .filter(|actor| tables.work_item(actor.task).is_some_and(|work_item| work_item.group().is_some()));
     own.map(|actor| actor.task.group()).chain(tables.orphan_sets.kept.get(&driver).into_iter().flatten().copied())
@@ -256,6 +261,13 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
         Ruling::Expel(shards) => (shards, Word::Expel),
+        Ruling::EndActors(shards) => {
+            let groups = BTreeSet::from_iter(groups(d.tables, driver).map(GroupId::actor));
+            let own = actors(d.tables, driver).filter(|actor| !groups.contains(actor)).collect();
+            end_all(d, Some(own), &ActorMessage::Orphan);
+            (shards, Word::Expel)
+        }
+        Ruling::Unname(shards) => (shards, Word::Unname),
         Ruling::Answer { poll, is_busy } => {
             let quiet_since = quiet.remove(&driver).or(Some(poll)).filter(|_| !is_busy);
             quiet.extend(quiet_since.map(|since| (driver, since)));
@@ -284,6 +296,13 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
 pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word) {
     match word {
         Word::Question(poll) => d.effects.push(Effect::Polled(driver, poll)),
+        Word::Unname => {
+            let is_ward = |actor| d.tables.orphan_sets.wards.get(&driver).is_some_and(|it| it.contains(actor));
+            let is_group = |it: &WorkItem| it.group().is_some() && it.spec().driver == driver && !it.is_detached;
+            let named = Vec::from_iter(d.tables.succession.named_actors());
+            let own = named.iter().filter(|it| is_ward(*it) || d.tables.work_item(it.task).is_some_and(is_group));
+            Vec::from_iter(own).into_iter().for_each(|actor| super::succession::free_name(d, *actor));
+        }
         Word::Answer { poll, quiet_since } => {
             d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
         }
