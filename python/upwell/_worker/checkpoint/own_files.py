@@ -306,7 +306,6 @@ def put_back(saved: Saved) -> Outcome:
             segments.end_tracker(*saved.tracker)
         owned.displaced.clear()
         _stay = saved.stay or volumes.Stay(saved.mounts, saved.folders)
-        saved = saved._replace(appended={disks.real_path(path): size for path, size in saved.appended.items()})
         listing = {path: entry for link in links() for path, entry in OwnFiles.entries(link)}
         restore = _Restore(saved, _stay, {path: entry for path, entry in sorted(listing.items()) if entry})
         try:
@@ -333,7 +332,9 @@ def put_back(saved: Saved) -> Outcome:
 class _Restore:
     def __init__(self, saved: Saved, stay: volumes.Stay, listing: dict[str, FileEntry]) -> None:
         self._saved, self._listing = saved, listing
-        self.plain_logs = frozenset(saved.appended) if saved.plain_logs is None else saved.plain_logs
+        self._appended = frozenset(map(disks.real_path, saved.appended))
+        """Until format 39 their paths might lead through links, and an image of then must be given them so."""
+        self.plain_logs = self._appended if saved.plain_logs is None else saved.plain_logs
         self._stamped = {it for it in saved.mounts.values() if it and stay.is_stamped(it, saved.work_item)}
         if disks.is_debugging():
             self._stamped.clear()
@@ -390,7 +391,7 @@ class _Restore:
 
     def _is_shared_log(self, path: str) -> bool:
         """Whether others may have added to what is here, even if it was the work item's own."""
-        if path not in self._saved.appended or path in self._saved.unique:
+        if path not in self._appended or path in self._saved.unique:
             return False
         is_plain = path in self.plain_logs and (self._saved.plain_logs is None or owned.was_plain_log(path))
         return is_plain or not owned.is_marked(path, self._saved.work_item)
@@ -592,7 +593,7 @@ def go_on(outcome: Outcome | None) -> None:
         owned.note_use()
         owned.rebuilt.update(outcome.rebuilt)
         owned.displaced.update(outcome.displaced)
-        owned.appended.update(outcome.appended)
+        owned.appended.update({disks.real_path(path): size for path, size in outcome.appended.items()})
         for path, told in _inodes.items():
             with contextlib.suppress(OSError):
                 if (place := owned.find(path)) in outcome.in_place:

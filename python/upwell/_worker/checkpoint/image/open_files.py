@@ -161,6 +161,7 @@ class OpenFiles:
         """The inodes of those that travel as files in memory, since they are reached in several ways."""
         self.doomed: list[str] | None = None
         """While an image is taken ahead of a removal or a move: the maps' files that will be gone."""
+        self._authors: list[handles.Handle] = []
         self._saved: list[tuple[_File, handles.Handle | None, bytes]] = []
 
     def have_maps_outrun_image(self) -> bool:
@@ -182,7 +183,11 @@ class OpenFiles:
         handles.note_snapshot()
         actor, (held, others) = process.actor, _sort()
         self.rewritten = [it for it in handles.placed_writers() if it._is_rewritten]
-        for handle in self.rewritten if actor else ():
+        is_between_calls = bool(actor and (thread.run is None or actor.is_replying))
+        # Within a step, native code may be about to read what it has written.
+        self._authors = [it for it in handles.placed_writers() if it.is_plain_output()]
+        self._authors += [it for it in self.rewritten if is_between_calls and it not in self._authors]
+        for handle in (*self._authors, *(self.rewritten if actor else ())):
             handle.is_in_image = True
         removed, shared, self.maps = list[_File](), list[_File](), {}
         if actor and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others))):
@@ -234,9 +239,9 @@ class OpenFiles:
                 handle.note_reopening(is_gone=is_gone)
             elif file.path in self.databases and not is_gone and os.fstat(file.descriptor).st_ino != file.status.st_ino:
                 copies.append(path)
-        if is_restored and process.actor and (thread.run is None or process.actor.is_replying):
-            for rewritten in self.rewritten:
-                rewritten.spare_later_version()
+        authors, self._authors = self._authors, []
+        for author in authors if is_restored else ():
+            author.spare_later_version()
         if copies:
             open_databases.follow_copies(copies)
 

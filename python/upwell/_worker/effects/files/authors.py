@@ -7,7 +7,7 @@ import os
 import posix
 import time
 import zlib
-from os import ftruncate, lseek, pwrite, write
+from os import fstat, ftruncate, lseek, pwrite, write
 from typing import Any
 
 from upwell._core import procfs
@@ -29,7 +29,7 @@ from upwell._worker.replay import (
     repeats,
 )
 
-_BEGINNING_BYTES = 4096
+_BEGINNING_BYTES, _SECTOR_BYTES = 4096, 512
 
 _era = 0
 
@@ -103,6 +103,8 @@ class Author(Handle):
         if not self.is_lost and self._may_be_written():
             self._has_unanswered_writes |= not (thread.run and thread.run.finished)
             self._unsure.append((position, None if data is None else bytes(data)))
+            if self._may_have_lost_writes:  # Whatever follows the replay may read the file.
+                self._lag()
             return True
         self._note_era()
         since, self._written_at = self._written_at, time.monotonic()
@@ -156,11 +158,18 @@ class Author(Handle):
                     unsure = self._lacking(unsure) if self._may_have_lost_writes else []
                 elif not self._is_exposed and self._has_other_version():
                     unsure = []
+        with contextlib.suppress(OSError):
+            writes = [(position, data) for position, data in unsure if data is not None]
+            spans = [(position, len(data)) for position, data in writes]
+            if len(writes) == len(unsure) and self._read_back(spans) == [data for _, data in writes]:
+                return  # To write the same would change the file's date.
         for position, data in unsure:
             ftruncate(self.descriptor, position) if data is None else write_all(self.descriptor, data, position)
 
     def _read_back(self, spans: list[tuple[int, int]]) -> list[bytes]:
-        return OwnFiles.read(procfs.link_to(self.descriptor), spans)
+        end = fstat(self.descriptor).st_size
+        within = [(position, max(min(size_bytes, end - position), 0)) for position, size_bytes in spans]
+        return OwnFiles.read(procfs.link_to(self.descriptor), within)
 
     def _lacking(self, unsure: list[tuple[int, bytes | None]]) -> list[tuple[int, bytes | None]]:
         """Those in whose place a power cut has left zeros, or less."""
@@ -178,7 +187,8 @@ class Author(Handle):
         (there,) = self._read_back([(0, size_bytes)])
         if not there:
             return not (self._may_have_lost_writes or self._has_unanswered_writes)
-        may_be_torn = self._may_have_lost_writes and (len(there) < size_bytes or there.endswith(b"\0"))
+        is_cut_at_a_sector = len(there) < size_bytes and len(there) % _SECTOR_BYTES == 0
+        may_be_torn = self._may_have_lost_writes and (there.endswith(b"\0") or is_cut_at_a_sector)
         return zlib.crc32(there) != checksum and not may_be_torn
 
     def _has_already(self, position: int, data: Any) -> bool:

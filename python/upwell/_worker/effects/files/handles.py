@@ -332,7 +332,7 @@ class Handle:
         self._is_rewritten = False
         """Interception has been told that native code's writes to it may as well be made twice."""
         self.is_in_image = False
-        """As such. A replay from that would make those writes again."""
+        """A replay from that would make native code's writes again."""
         self._is_with_writer = False
         """It was open at the latest image."""
         self._is_outlived = False
@@ -432,8 +432,7 @@ class Handle:
             if disks.is_put_back(self.path) and not owned.is_log(self._flags):
                 disks.take_away(self.path)
             if self._is_exposed:
-                _lagging.add(self)
-                maps.call_after_waits(catch_up)
+                self._lag()
         if position and self._is_author and fstat(self.descriptor).st_size <= position:  # It has been cut short since.
             lseek(self.descriptor, position, os.SEEK_SET)
 
@@ -446,15 +445,17 @@ class Handle:
         self._disk = None
         self._keep_inode()
 
+    def is_plain_output(self) -> bool:
+        return self._is_author and not self._is_readable
+
     def spare_later_version(self) -> None:
-        """For an actor that has been restored between two calls. If a later one has closed the file, that has all its
+        """For a process that has been restored. If the one that was saved went on to close the file, that has all its
         writes, or is another version by now. So they go to a placeholder, as in a replay from the constructor."""
         with contextlib.suppress(OSError):
             if not self.is_lost and os.getxattr(self.descriptor, _CLOSED) == b"%x" % self._token:
                 with io.FileIO(placeholder(fstat(self.descriptor).st_size)) as file:
                     self._take(file.fileno(), is_real=False)
-                _lagging.add(self)
-                maps.call_after_waits(catch_up)
+                self._lag()
 
     def _keep_inode(self) -> None:
         if self._known_status and self.is_lost and self._is_real:
@@ -557,6 +558,8 @@ class Handle:
             data = kept
             if self._is_copy:
                 pwrite(self.descriptor, data, position)
+                if wanted_bytes < 0 or len(data) < wanted_bytes:  # The file ended there.
+                    ftruncate(self.descriptor, min(position + len(data), fstat(self.descriptor).st_size))
         else:
             assert isinstance(entry, Summary)
             self._open_real()
@@ -810,8 +813,7 @@ class Handle:
         if self._is_writable and (not self._is_over() or self.is_lost):
             self._prepare_for_native_writes(is_kept=is_kept)
         if not self._is_real and not self._is_over():
-            _lagging.add(self)
-            maps.call_after_waits(catch_up)
+            self._lag()
         return self.descriptor
 
     def _prepare_for_native_writes(self, *, is_kept: bool) -> None:
@@ -840,14 +842,21 @@ class Handle:
     def catch_up(self) -> None:
         """Native code may write to it at any moment of an unfinished step, but must read what it read before."""
         is_open = find(self.descriptor) is self
+        if is_open and self._unsure and Recorder.is_recording() and not Recorder.is_replaying():
+            with contextlib.suppress(OSError):
+                self._go_live()
         with contextlib.suppress(OSError):  # The step may have moved it, and has yet to come to that.
             if is_open and Recorder.is_recording() and not self._is_real and not self._is_over():
                 if self._is_writable:
                     self._open_real()
                 elif not self.await_file and not (self._step == _current_step() and Recorder.is_replaying()):
                     self._go_live()
-        if not is_open or self._is_real or self._is_superseded:
+        if not is_open or (self._is_real and not self._unsure) or self._is_superseded:
             _lagging.discard(self)
+
+    def _lag(self) -> None:
+        _lagging.add(self)
+        maps.call_after_waits(catch_up)
 
     def is_earlier_steps_output(self) -> bool:
         return bool(not self._is_readable and self._step and thread.run and self._step != thread.run.id)
@@ -1112,7 +1121,7 @@ class Handle:
 
     def needs_contents(self, *, is_alone: bool) -> bool:
         """Whether a replay could not give it all that it may go on to read, if its file were removed now."""
-        is_kept = self._is_author or self._is_copy or self._kept is not None
+        is_kept = self._is_author or self._is_copy or self._kept == _version(self.descriptor)
         return self._is_readable and not (is_alone and (is_kept or self._is_exposed))
 
     def has_nameless_file(self) -> bool:
@@ -1138,8 +1147,7 @@ class Handle:
                 self._take(file.fileno(), is_real=False)
         self.is_lost = False
         if self._is_exposed:
-            _lagging.add(self)
-            maps.call_after_waits(catch_up)
+            self._lag()
 
     def _require_path(self) -> None:
         if self.path is None:

@@ -8,6 +8,7 @@ from os import fstat, ftruncate, lseek, pwrite, write
 from typing import Any
 
 from upwell._core.recording import with_exempted_methods
+from upwell._worker.effects.files import handles
 from upwell._worker.effects.files.handles import Handle, _Written, write_all
 from upwell._worker.replay import (
     disks,
@@ -56,6 +57,7 @@ class LoggedWriter(Handle):
 
     def _truncate(self, size_bytes: int) -> None:
         if (request := Request(self._others ^ 2)).is_logged:
+            handles.note_rewrite(self.path or "")
             if (disk := request.outcome()) and not self.is_lost and self._is_to_be_redone(disk):  # Format 38 has none.
                 self._open_real(is_thorough=True)
                 ftruncate(self.descriptor, size_bytes)
@@ -110,6 +112,8 @@ class LoggedWriter(Handle):
 
     def _write_again(self, data: Any, logged_bytes: int) -> int:
         """The log has it, with that size."""
+        if not (self._is_redone or self._flags & os.O_APPEND):  # It was synced, with all that had gone before.
+            handles.note_rewrite(self.path or "")
         if self._is_redone and not (owned.is_log(self._flags) and self.path):
             self._note_sample(self.tell(), data)
             return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
