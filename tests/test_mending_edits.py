@@ -1,11 +1,14 @@
 """Which edits `upwell resume --reload` accepts, and what it says of the others."""
 
+import sys
 import textwrap
+import types
 
 import pytest
 
 from upwell._commands.carrying_over import obstacles_to
 from upwell._core import pauses
+from upwell._worker.steps.edited_file import EditedFile
 from upwell._worker.steps.uses import Progress
 
 SCRIPT = """\
@@ -226,3 +229,19 @@ def test_an_edit_is_refused_if_the_job_may_go_on_to_start_what_takes_none(monkey
 def test_an_edit_is_refused_if_what_takes_none_may_use_it(holder, old, is_refused):
     found = obstacles(old, f"{old} + 1", PROGRESS._replace(holders=frozenset([holder])))
     assert [holder[0] in it for it in found] == [True] * is_refused
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="Its code has no qualified names")
+def test_a_method_is_edited_once_in_each_module_of_its_file_though_a_namesake_takes_its_lines(monkeypatch):
+    before = b"class Old:\n def reward(self): return 1\n"
+    source = before.replace(b"Old", b"New") + before.replace(b"1", b"len(SEEN)") + b"SEEN = [0]\n"
+    modules, omissions = [types.ModuleType(it) for it in ("lab", "project.lab")], []
+    for module in modules:
+        module.__file__ = "/p/lab.py"
+        monkeypatch.setitem(sys.modules, module.__name__, module)
+        exec(compile(before, "/p/lab.py", "exec"), vars(module))
+    edited = EditedFile("/p/lab.py", before, source, omissions.append)
+    edited.apply([it.Old.reward for it in modules], [], edited.loaded_modules())
+    modules[0].SEEN.append(0)
+    edited.apply([method for it in modules for method in (it.Old.reward, it.New.reward)], [], [])
+    assert [(it.Old().reward(), it.New().reward()) for it in modules] == [(2, 1), (1, 1)] and not omissions

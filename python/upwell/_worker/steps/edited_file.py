@@ -14,7 +14,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from importlib.util import decode_source
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType
 from typing import Any
 
 from upwell._core import script_classes
@@ -53,8 +53,10 @@ class EditedFile:
         self.file, self._before, self._source, self._on_omission = file, before, source, on_omission
         self._is_script = is_script
 
-    def loaded_module(self) -> ModuleType | None:
-        return next((it for it in list(sys.modules.values()) if self._is_own(ownership.file_of(it))), None)
+    def loaded_modules(self) -> list[_Namespace]:
+        """Their globals. A script may have been imported too."""
+        found = (vars(it) for it in list(sys.modules.values()) if self._is_own(ownership.file_of(it)))
+        return list({id(it): it for it in found}.values())
 
     def _is_own(self, path: object) -> bool:
         return type(path) is str and path.endswith(os.path.basename(self.file)) and importer.absolute(path) == self.file
@@ -76,13 +78,13 @@ class EditedFile:
             os._exit(1)
 
     @functools.cached_property
-    def _new(self) -> dict[CodeType, CodeType]:
-        return {it: it for it in codes_in(self._code)}
+    def _new(self) -> dict[object, CodeType]:
+        return {_identity_of(it): it for it in codes_in(self._code)}
 
     @functools.cached_property
-    def _successors(self) -> dict[CodeType, CodeType | None]:
+    def _successors(self) -> dict[object, CodeType | None]:
         old = importer.compiled(self._before or b"", self.file)
-        return {code: successor for _, code, successor in pairs_in(old, self._code)}
+        return {_identity_of(code): successor for _, code, successor in pairs_in(old, self._code)}
 
     @functools.cached_property
     def _unique(self) -> dict[tuple[str, ...], CodeType]:
@@ -107,10 +109,10 @@ class EditedFile:
         ]
 
     def has_replaced(self, code: CodeType) -> bool:
-        return self._is_own(code.co_filename) and code not in self._new
+        return self._is_own(code.co_filename) and _identity_of(code) not in self._new
 
-    def apply(self, functions: list[FunctionType], classes: list[type], stale: ModuleType | None) -> None:
-        """`stale` is its module, if that has been made from the source before."""
+    def apply(self, functions: list[FunctionType], classes: list[type], stale: list[_Namespace]) -> None:
+        """`stale` has the globals of its modules that have been made from the source before."""
         if not ((functions or stale or classes) and self._code):
             return
         formers = [it.__code__ for it in functions]
@@ -119,16 +121,16 @@ class EditedFile:
                 function.__code__ = self._successor_of(function)
         lines = decode_source(self._source).splitlines(keepends=True)
         linecache.cache[self.file] = len(self._source), None, lines, self.file
-        if stale:
-            self._update_globals(vars(stale), is_whole=True)
+        for variables in stale:
+            self._update_globals(variables, is_whole=True)
         copies = {
             id(it.__globals__): it.__globals__ for it in functions if self._is_own(it.__globals__.get("__file__"))
         }
-        for variables in (it for it in copies.values() if not (stale and it is vars(stale))):
+        for variables in (it for it in copies.values() if all(it is not each for each in stale)):
             self._update_globals(variables, is_whole=False)
         for path, old, new in self._edited_classes:
             for cls in (it for it in classes if it.__qualname__ == path):
-                if home := self._globals_of(cls, [*([vars(stale)] if stale else []), *copies.values()]):
+                if home := self._globals_of(cls, [*stale, *copies.values()]):
                     with self._trying(path):
                         self._update_class(cls, old, new, home, is_stale=bool(stale))
         for function, former in zip(functions, formers, strict=True):
@@ -144,8 +146,9 @@ class EditedFile:
     def _successor_of(self, function: FunctionType) -> CodeType:
         """Its name serves if it is of another version, or has been compiled otherwise, as a script's are."""
         code, names = function.__code__, tuple(it for it in _name_of(function).split(".") if it != "<locals>")
-        namesake = None if self._on_omission and code.co_name == "<lambda>" else self._unique.get(names)
-        successor = self._new.get(code) or self._successors.get(code, namesake)
+        is_nameless = names[-1] != code.co_name or (self._on_omission and code.co_name == "<lambda>")
+        namesake = None if is_nameless else self._unique.get(names)
+        successor = self._successors.get(known := _identity_of(code), self._new.get(known, namesake))
         why = misfit_of(code, successor) if successor else "the file has no one function of that name"
         if why and (successor or not self._on_omission):  # A job's edit may take away only what nothing calls.
             raise LookupError(why)
@@ -348,6 +351,11 @@ def names_read_in(statement: ast.stmt) -> set[str]:
 
 def say(text: str) -> None:
     os.write(2, f"upwell: {text}\n".encode(errors="replace"))
+
+
+def _identity_of(code: CodeType) -> object:
+    """Python takes two classes' methods for equal, if they have the same text at the same line."""
+    return getattr(code, "co_qualname", ""), code
 
 
 def _name_of(function: FunctionType) -> str:

@@ -85,7 +85,7 @@ def _apply(
             before, source = copies.get(file) or (recorded.get(file), importer.read(file))
             if source is not None and source != before:
                 edited = EditedFile(file, before, source)
-                edited.apply(functions, classes, edited.loaded_module() if is_restored else None)
+                edited.apply(functions, classes, edited.loaded_modules() if is_restored else [])
     versions = {file: (before, importer.read(file) or before) for file, before in recorded.items()} | copies
     for text in dict.fromkeys(_stale_uses(versions, is_restored=is_restored)):
         say(text)

@@ -40,14 +40,14 @@ class TakenEdits:
         functions, classes = _sorted([it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)])
         files = self._files_of(len(self._taken) - 1, functions)
         self._keep_for_imports({it.file: edit.source for it, edit in files})
-        for edited, stale in [(it, it.loaded_module()) for it, _ in files]:
+        for edited, stale in [(it, it.loaded_modules()) for it, _ in files]:
             edited.apply(functions.get(edited.file, []), classes, stale)
 
     def mend(self, definitions: list[Any]) -> None:
         functions, classes = _sorted(definitions)
         for place in range(len(self._taken)):
             for edited, _ in self._files_of(place, functions):
-                edited.apply(functions.get(edited.file, []), classes, None)
+                edited.apply(functions.get(edited.file, []), classes, [])
 
     def has_replaced(self, code: CodeType) -> bool:
         latest = {it.file: it for _, it in sorted(self._files.items())}.get(importer.absolute(code.co_filename))

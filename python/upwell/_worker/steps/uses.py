@@ -36,7 +36,7 @@ _TRANSPARENT |= {"contextmanager", "asynccontextmanager", "remote", "method", "u
 _TRANSPARENT |= {"no_grad", "enable_grad", "inference_mode", "autocast", "main", "command", "option", "argument"}
 """Wrappers that call their function each time. The last four are those of Hydra and Click."""
 _CACHES, _THREADS = ("cache", "lru_cache", "cached_property"), ("Thread", "Timer", "start_new_thread")
-_TRACERS = r"\b(jit|pmap|torch\.compile|tf\.function)\b"
+_TRACERS = r"jit\b|\bpmap\b|(?<!re)\.compile\b|tf\.function|CUDAGraph|make_graphed"
 _TRACED_METHODS = "forward", "__call__", "setup", "call"
 _COMMANDS = r"""sys\.executable|["']python[\d.]*[ "']"""
 _SUBMITTING = "remote", "remote_many", "options", "put"
