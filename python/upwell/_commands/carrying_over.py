@@ -92,18 +92,22 @@ class _Edit:
             if before.get(name) != ast.dump(default) and not edited_file.is_constant(default):
                 yield f"the default of {name} is computed as the function is defined. Make it a constant"
         if self._is_script:
-            yield from self._of_scripts_function(old, new)
+            yield from self._unless_defined(top := names_of(old)[0])
+            if self._uses.may_travel(Name.of(self._old, old)):
+                yield from self._unsent_for(self._now[(top,), 0], top)
         yield from filter(None, [self._uses.obstacle_to(Name.of(self._old, old))])
 
-    def _of_scripts_function(self, old: Function, new: Function) -> Iterator[str]:
-        top = names_of(old)[0]
-        yield from self._unless_defined(top)
-        if is_remote_code(new):  # It has come with those of the script's globals that it had named.
-            sent = edited_file.names_read_in(self._was[(top,), 0]) | {top} | vars(builtins).keys()
-            repeatable = names_in(edited_file.repeatable_in(self._new.tree))
-            own = names_in(new.body) | {it.arg for it in ast.walk(new) if isinstance(it, ast.arg)}
-            named = {it.id for it in ast.walk(new) if isinstance(it, ast.Name)} & names_in(self._new.tree.body)
-            yield from (f"the script's {it} was not sent with it" for it in sorted(named - sent - own - repeatable))
+    def _unsent_for(self, function: ast.stmt, top: str) -> Iterator[str]:
+        """A definition of the script has come with those of its globals that it had named. Of any others, a process can
+        make the imports, the constants and the plain functions."""
+        sent = edited_file.names_read_in(self._was[(top,), 0]) | {top}
+        repeatable = {name: it for it in edited_file.repeatable_in(self._new.tree) for name in names_in([it])}
+        wanted = sorted(edited_file.globals_in(function) - sent)
+        for name in wanted:
+            if name in repeatable:
+                wanted += sorted(edited_file.globals_in(repeatable[name]) - sent - set(wanted))
+            elif name in names_in(self._new.tree.body):
+                yield f"the script's {name} was not sent with it"
 
     def _unless_defined(self, name: str) -> Iterator[str]:
         """The script's own statements go on as they were, unless it has raised among them."""
@@ -212,6 +216,8 @@ class _Edit:
         stars = self._after.matching(rf"\b{re.escape(module_name_of(self._old.path))} import \*")
         if isinstance(old, ast.Module) and any(name in self._after[it].by_word for it in stars):
             yield "`import *` has been run without it"
+        if self._is_script and isinstance(old, ast.ClassDef):
+            yield from self._unsent_for(self._now[(top := names_of(old)[0],), 0], top)
         if isinstance(old, ast.ClassDef) or name in vars(builtins):  # It may take another's place.
             kind = Kind.FUNCTION if isinstance(statement, Function) else Kind.VALUE
             is_inherited = isinstance(old, ast.Module) or getattr(old, "bases", None)

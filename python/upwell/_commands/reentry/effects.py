@@ -55,6 +55,8 @@ _READING = frozenset(
     total_seconds strftime exists""".split()  # noqa: SIM905
 )
 """Methods of those packages' classes, and of the engine's."""
+_DOUBTFUL = {"log", "replace"}
+"""Unless their object is known."""
 _IMMUTABLE = str, bytes, int, float, complex, tuple, frozenset, range, type(None)
 _DISPLAYS = ast.List | ast.Dict | ast.Set | ast.ListComp | ast.DictComp | ast.SetComp | ast.Constant | ast.BinOp
 _parse = functools.lru_cache(64)(ast.parse)
@@ -159,9 +161,10 @@ class Effects:
     def _may_node_change(self, node: ast.AST, variables: _Variables, own: set[str]) -> bool:
         if isinstance(node, ast.Call):
             given = [*node.args, *(it.value for it in node.keywords)]
-            return self._may_call_change(node.func, variables, own) or any(
-                self.is_effect(it, variables) for it in given
+            is_given = any(
+                self.is_effect(it, variables) or isinstance(value_of(it, variables), Iterator) for it in given
             )
+            return is_given or self._may_call_change(node.func, variables, own) or is_told_to_change(node, variables)
         if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(node.ctx, ast.Load):
             return getattr(node.value, "id", None) not in own
         if isinstance(node, ast.AugAssign) and isinstance(node.target, ast.Name):
@@ -180,10 +183,17 @@ class Effects:
         if isinstance(callee, ast.Attribute) and getattr(callee.value, "id", None) in own - {"self"}:
             return False
         if (value := value_of(callee, variables, _UNKNOWN)) is _UNKNOWN:
-            return not (isinstance(callee, ast.Attribute) and callee.attr in _READING)
+            return not (isinstance(callee, ast.Attribute) and callee.attr in _READING - _DOUBTFUL)
         return self._may_change(
             value, value_of(callee.value, variables, _UNKNOWN) if isinstance(callee, ast.Attribute) else _UNKNOWN
         )
+
+
+def is_told_to_change(call: ast.Call, variables: _Variables) -> bool:
+    """By its arguments, though its like only compute. A `get` with no key is a queue's."""
+    outputs = [it.value for it in call.keywords if it.arg in ("out", "file", "inplace")]
+    outputs += call.args[getattr(value_of(call.func, variables), "nin", len(call.args)) :]
+    return any(name_of(it) not in ("stdout", "stderr") for it in outputs) or (name_of(call) == "get" and not call.args)
 
 
 def value_of(node: ast.AST, variables: _Variables, unknown: object = None) -> Any:

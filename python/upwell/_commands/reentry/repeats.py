@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 import upwell
 from upwell._commands.reentry import places
-from upwell._commands.reentry.effects import Effects, value_of
+from upwell._commands.reentry.effects import Effects, is_told_to_change, value_of
 from upwell._core.pauses import Deed
 from upwell._worker.steps.syntax_trees import name_of
 from upwell.exceptions import GetTimeoutError, RayTaskError
@@ -27,6 +27,7 @@ DONE, LEFT = "_upwell_done", "_upwell_left"
 TAKERS = frozenset({"next", "pop", "popleft", "popitem", "heappop", "get_nowait", "readline", "readlines", "recv"})
 _BARE_TAKERS = "get", "read"
 """As methods with no positional argument, they are hardly a dictionary's or a parser's."""
+_LAZY = "map", "filter"
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 
 Entry = tuple[str] | tuple[str, Any]
@@ -153,8 +154,7 @@ def deeds_in(
     done: list[Entry], callees: dict[str, Any], variables: Mapping[str, Any], effects: Effects
 ) -> Iterator[Deed]:
     kept = [it[0] for it in done if it[1:]]
-    # One of Python's own may have raised after it had called a function that it was given.
-    begun = [(it,) for it in _unfinished(done, callees) if it.partition("(")[0] in vars(builtins)]
+    begun = [(it,) for it in _unfinished(done, callees)]
     for text, *value in *done, *begun:
         if not value and any(text in it for it in kept):
             continue
@@ -162,8 +162,16 @@ def deeds_in(
         words = []
         if isinstance(node, ast.Call):
             given = [*node.args, *(it.value for it in node.keywords)]
+            # One that has raised may have read a part of what it was given, or called it if it is one of Python's own.
+            has_acted = (text,) not in begun or any(
+                isinstance(it, ast.GeneratorExp) or name_of(it) in _LAZY for it in given
+            )
+            given = given if (text,) not in begun or name_of(node) in vars(builtins) else []
             parts = [each for it in given if isinstance(it, ast.Lambda) for each in ast.walk(it)]
-            is_effect = (text,) not in begun and (value or effects.has_changed(node.func, callees.get(text), variables))
+            may_change = effects.has_changed(node.func, callees.get(text), variables) or is_told_to_change(
+                node, variables
+            )
+            is_effect = has_acted and (value or may_change)
             words += [_callee(node.func)] * bool(is_effect or any(effects.is_effect(it, variables) for it in given))
         else:
             parts = list(ast.walk(node))

@@ -179,7 +179,7 @@ class EditedFile:
         """Its new globals, and those that its edited definitions name."""
         former = set(map(ast.dump, self._old_tree.body if self._old_tree else []))
         edited = (it for it in self._tree.body if isinstance(it, _DEFINITIONS) and ast.dump(it) not in former)
-        return {name for it in edited for name in _globals_in(it)} & names_in(self._tree.body) | names_in(self._changed)
+        return {name for it in edited for name in globals_in(it)} & names_in(self._tree.body) | names_in(self._changed)
 
     @functools.cached_property
     def _repeatable(self) -> list[ast.stmt]:
@@ -193,7 +193,7 @@ class EditedFile:
             it for it in self._repeatable if it not in chosen and (wanted - variables.keys()) & names_in([it])
         ]:
             chosen += more
-            wanted = set().union(*map(_globals_in, more))
+            wanted = set().union(*map(globals_in, more))
         return sorted(chosen, key=self._tree.body.index)
 
     def _run_each(self, statements: list[ast.stmt], variables: _Namespace) -> None:
@@ -321,7 +321,7 @@ def repeatable_in(script: ast.Module) -> list[ast.stmt]:
     return [it for it in script.body if is_plain(it) and rebound.isdisjoint(names_in([it]))]
 
 
-def _globals_in(statement: ast.stmt) -> set[str]:
+def globals_in(statement: ast.stmt) -> set[str]:
     """Those that its functions read as they run."""
     code = compile(ast.Module([statement], []), "", "exec", dont_inherit=True)
     uses = (it for inner in codes_in(code) for it in dis.get_instructions(inner))

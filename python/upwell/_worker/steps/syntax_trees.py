@@ -113,7 +113,7 @@ def names_of(node: Definition) -> tuple[str, ...]:
     return *(it.name for it in reversed(scopes_of(node)) if not isinstance(it, ast.Module)), node.name
 
 
-def is_remote_code(node: ast.AST) -> bool:
+def is_remote_code(node: ast.AST | None) -> bool:
     """A remote function or class, or a method of one."""
     owner = scopes_of(node)[0] if isinstance(node, Function) else None
     return isinstance(node, Definition) and (is_remote(node) or (isinstance(owner, ast.ClassDef) and is_remote(owner)))
@@ -123,7 +123,7 @@ def is_remote(node: ast.AST | None) -> bool:
     return any("remote" in ast.unparse(it) for it in getattr(node, "decorator_list", ()))
 
 
-def name_of(node: ast.expr) -> str:
+def name_of(node: ast.AST) -> str:
     """The last, of a dotted one or of what is called."""
     node = node.func if isinstance(node, ast.Call) else node
     return node.attr if isinstance(node, ast.Attribute) else getattr(node, "id", "")

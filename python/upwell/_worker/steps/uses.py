@@ -6,11 +6,13 @@ import ast
 import builtins
 import enum
 import functools
+import itertools
 import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from upwell._core import pauses
+from upwell._worker.steps.edited_file import defaults_in, names_in
 from upwell._worker.steps.syntax_trees import (
     Definition,
     File,
@@ -39,7 +41,7 @@ _CACHES, _THREADS = ("cache", "lru_cache", "cached_property"), ("Thread", "Timer
 _TRACERS = r"jit\b|\bpmap\b|(?<!re)\.compile\b|tf\.function|CUDAGraph|make_graphed"
 _TRACED_METHODS = "forward", "__call__", "setup", "call"
 _COMMANDS = r"""sys\.executable|["']python[\d.]*[ "']"""
-_SUBMITTING = "remote", "remote_many", "options", "put"
+_SUBMITTING = "remote", "remote_many", "options"
 _CARRIERS = (
     ast.Subscript | ast.List | ast.Tuple | ast.Set | ast.Dict | ast.IfExp | ast.BoolOp | ast.Starred | ast.keyword
 )
@@ -47,6 +49,7 @@ _CARRIERS |= ast.ListComp | ast.DictComp | ast.GeneratorExp | ast.NamedExpr
 _HOLDING: dict[object, str] = {("lifetime", "detached"): pauses.DETACHED, ("deterministic", True): pauses.DETERMINISTIC}
 _CHILDREN = r"""\bfork\(|["'](spawn|forkserver)["']"""
 """A child that is spawned later reads the script from its file."""
+_CONTAINERS_METHODS = {name for kind in (dict, list, set, str) for name in dir(kind)}
 _COMMAND = "a Python command of"
 
 
@@ -161,10 +164,42 @@ class Uses:
                     yield f"{it} is given to {ast.unparse(use.taker.func)} at {at}, and that may keep the old one"
                 elif use.runs and self._has_run_for_good(use, is_value=is_edited and not name.definition):
                     yield f"{it} has been used at {at}, which is not run again"
-                elif is_edited and node and _yields(node) and not self._ends_with_its_step(use):
-                    yield f"the generator that it makes at {at} may be under way"
-                elif is_edited and node and _is_left_looping(node, use):
-                    yield f"the loop that is started at {at} may be under way"
+                elif use.runs and (why := self._why_left_behind(use)):
+                    yield f"{it} has been used at {at}, and {why}"
+            if name == edited and (why := self._why_under_way(name)):
+                yield why
+
+    def _why_left_behind(self, use: _Use) -> str | None:
+        """Its user may run on for good, in a loop that does not come by here."""
+        user = next((it for it in scopes_of(use.node) if isinstance(it, Function)), None)
+        if user is None or any(not any(map(_is_loop, list(ast.walk(it))[1:])) for it in _loops_around(use.node, user)):
+            return None
+        return self._why_under_way(Name.of(use.file, user))
+
+    def _why_under_way(self, name: Name) -> str | None:
+        """As a generator, or as the loop of a thread or of a task."""
+        node = name.definition
+        if not node or self._progress.is_running(name.file, node) or not (_yields(node) or _loops_for_good(node)):
+            return None
+        uses = list(self._uses_of(name))
+        for use in uses:
+            if _yields(node) and not self._ends_with_its_step(use):
+                return f"the generator that it makes at {use.file.at(use.node)} may be under way"
+            if _is_left_looping(node, use):
+                return f"the loop that is started at {use.file.at(use.node)} may be under way"
+        bases = getattr(name.scope, "bases", ())
+        is_called_back = not uses or any(name_of(it) in ("Thread", "Process") for it in bases)
+        return "a library may be running it" if bases and is_called_back and not is_remote_code(node) else None
+
+    def may_travel(self, edited: Name) -> bool:
+        """Whether a function of the script may be run by others."""
+        return any(
+            isinstance(name.scope, ast.ClassDef)
+            or is_remote_code(name.definition)
+            or any(it.is_submitted for it in uses)
+            for name, uses in self._spread(edited, follows_submissions=False)
+            if name.definition and not self._progress.is_running(name.file, name.definition)
+        )
 
     def _holders_of(self, edited: Name) -> Iterator[str]:
         """The processes that take no edits. Any object or function may have been passed to one."""
@@ -207,20 +242,32 @@ class Uses:
         function = next((it for it in scopes if isinstance(it, Function)), None)
         if function is None and use.file.path != self._sources.script:
             return not any(isinstance(it, ast.If) and "__main__" in ast.unparse(it.test) for it in ancestors)
-        if function and not (is_value and self._progress.is_running(use.file, function)):
+        if function and not self._progress.is_running(use.file, function):
             return False
         scope = function or use.file.tree
-        way = [(it, child) for it, child in ancestors_of(use.node) if it in ancestors[: ancestors.index(scope)]]
-        if any(isinstance(it, ast.While) or (isinstance(it, ast.For) and child in it.body) for it, child in way):
+        is_ahead = self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._progress.line
+        if is_ahead or _loops_around(use.node, scope):
             return False
-        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._progress.line:
-            return False
-        if is_value or any(isinstance(it, Definition | ast.ImportFrom) for it, _ in way):
+        way = ancestors[: ancestors.index(scope)]
+        if is_value or any(isinstance(it, Definition | ast.ImportFrom) for it in way):
             return True
-        statement = next(it for it in ancestors if isinstance(it, ast.stmt))
-        stored = {it.id for it in ast.walk(statement) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
-        bound = self._progress.bound
-        return isinstance(statement, ast.Assign | ast.AnnAssign) and (bound is None or not bound.isdisjoint(stored))
+        # What a loop has gone on to compute anew is no more than an earlier round's.
+        word, statement = name_of(use.node), next(it for it in way if isinstance(it, ast.stmt))
+        if any(scopes_of(it)[0] is scope and _loops_around(it, scope) for it in use.file.by_word.get(word, ())):
+            return False
+        if any(self._enters_running(it) for it in way):
+            return True
+        if not isinstance(statement, ast.Assign | ast.AnnAssign | ast.For | ast.With):
+            return False
+        if function:
+            later = (it for it in ast.walk(function) if getattr(it, "lineno", 0) >= statement.lineno)
+            goes_on = any(isinstance(it, ast.For | ast.While) or self._enters_running(it) for it in later)
+            return goes_on or self._progress.has_raised_in(use.file, function)
+        return self._progress.bound is None or not self._progress.bound.isdisjoint(names_in([statement]))
+
+    def _enters_running(self, node: ast.AST) -> bool:
+        running = {name.rpartition(".")[2] for _, name in self._progress.running}
+        return isinstance(node, ast.Call) and name_of(node) in running
 
     def _ends_with_its_step(self, use: _Use) -> bool:
         """Of a generator."""
@@ -261,14 +308,94 @@ class Uses:
                 yield from [_Use(file, node, runs=name.kind is Kind.VALUE, others=others)] * is_own
             elif isinstance(node, ast.Name | ast.Attribute) and _may_mean(file, node, name):
                 use = _use_of(file, node, name.kind)
+                use = use._replace(others=(*use.others, *self._parameters_given(use)))
                 # Many objects have data under the name of another's method, and an actor's are called by `remote`.
                 is_doubtful = (
                     isinstance(name.scope, ast.ClassDef) and isinstance(node, ast.Attribute) and not _is_self(node)
                 )
                 is_called = name.kind is Kind.VALUE or getattr(parent_of(node), "func", None) is node
                 is_traced = use.taker is not None and self._traces and file.is_foreign(use.taker.func)
+                if (
+                    is_doubtful
+                    and name.word in _CONTAINERS_METHODS
+                    and not use.is_submitted
+                    and not _may_be_of(file, node, name)
+                ):
+                    continue
                 if not is_doubtful or use.is_submitted or (not is_remote(name.scope) and (is_called or is_traced)):
                     yield use
+
+    def _parameters_given(self, use: _Use) -> Iterator[Name]:
+        """Of the job's own functions and constructors, remote or not."""
+        if not (call := use.taker) or use.file.library_of(call.func):
+            return
+        callee = call.func
+        while isinstance(callee, ast.Call) or (isinstance(callee, ast.Attribute) and callee.attr in _SUBMITTING):
+            is_wrapped = isinstance(callee, ast.Call) and name_of(callee) == "remote" and callee.args
+            callee = (callee.args[0] if is_wrapped else callee.func) if isinstance(callee, ast.Call) else callee.value
+        for file, node in self._sources.nodes_named(name_of(callee), use.file.path):
+            if isinstance(node, ast.ClassDef):
+                takers = [it for it in node.body if isinstance(it, Function) and it.name == "__init__"]
+                # A base's, or a dataclass's.
+                fields = (name for it in node.body if isinstance(it, ast.AnnAssign) for name in names_in([it]))
+                yield from (Name(it, file, None, Kind.ALIAS) for it in fields)
+                for base in () if takers else node.bases:
+                    yield from self._parameters_given(
+                        _Use(file, use.node, taker=ast.Call(base, call.args, call.keywords))
+                    )
+            else:
+                takers = [node] if isinstance(node, Function) else []
+            yield from (
+                Name(it, file, taker, Kind.ALIAS) for taker in takers for it in _parameters_for(use.node, call, taker)
+            )
+
+
+def _parameters_for(argument: ast.AST, call: ast.Call, function: Function) -> list[str]:
+    """All of them, if the call does not show which."""
+    every = [it.arg for it in ast.walk(function.args) if isinstance(it, ast.arg)]
+    positional = [it.arg for it in (*function.args.posonlyargs, *function.args.args) if it.arg not in ("self", "cls")]
+    if isinstance(argument, ast.keyword):
+        return [argument.arg] if argument.arg and argument.arg in every else every
+    place = next((at for at, it in enumerate(call.args) if it is argument), len(positional))
+    is_plain = place < len(positional) and not any(isinstance(it, ast.Starred) for it in call.args)
+    return [positional[place]] if is_plain else every
+
+
+def _may_be_of(file: File, method: ast.AST, name: Name) -> bool:
+    """For a method that a dict has too: whether its object is named after that class, or is made by a call."""
+    word = name_of(vars(method)["value"])
+    values = [
+        getattr(parent_of(it), "value", None)
+        for it in file.by_word.get(word, ())
+        if isinstance(getattr(it, "ctx", None), ast.Store)
+    ]
+    is_made = any(
+        isinstance(it, ast.Call)
+        and not (file.library_of(it.func) or _is_builtin(it) or name_of(it) in _CONTAINERS_METHODS)
+        for it in values
+    )
+    return is_made or (
+        bool(word.strip("_"))
+        and word.replace("_", "").removesuffix("s").lower() in getattr(name.scope, "name", "").lower()
+    )
+
+
+def _is_loop(node: ast.AST) -> bool:
+    return isinstance(node, ast.For | ast.AsyncFor | ast.While)
+
+
+def _loops_around(node: ast.AST, scope: Scope) -> list[ast.AST]:
+    """Those that evaluate it in each round."""
+    way = itertools.takewhile(lambda it: it[0] is not scope, ancestors_of(node))
+    return [it for it, child in way if _is_loop(it) and child is not getattr(it, "iter", None)]
+
+
+def _loops_for_good(function: Function) -> bool:
+    return any(
+        isinstance(it, ast.While | ast.AsyncFor) or name_of(getattr(it, "iter", it)) in ("count", "cycle", "iter")
+        for it in ast.walk(function)
+        if _is_loop(it)
+    )
 
 
 def _is_librarys(file: File, alias: ast.alias) -> bool:
@@ -314,7 +441,9 @@ def _use_of(file: File, node: ast.AST, kind: Kind) -> _Use:
             if (inner := _lambda_around(node)) is None:
                 return _Use(file, node, runs=True)
             node, kind = inner, Kind.ALIAS
-        elif isinstance(parent, _CARRIERS) or (isinstance(parent, ast.Call) and name_of(parent) == "partial"):
+        elif isinstance(parent, _CARRIERS) or (
+            isinstance(parent, ast.Call) and name_of(parent) in ("partial", "put", "dict")
+        ):
             node = parent
         elif isinstance(parent, ast.Call):
             is_sent = name_of(parent) in _SUBMITTING
@@ -327,6 +456,8 @@ def _names_given_by(file: File, parent: ast.AST, node: ast.AST) -> Iterator[Name
     scope = scopes_of(node)[0]
     if isinstance(parent, ast.Return) and isinstance(scope, Function):
         yield Name.of(file, scope, Kind.FACTORY)
+    elif isinstance(parent, ast.arguments) and isinstance(function := parent_of(parent), Function):
+        yield from (Name(name, file, function, Kind.ALIAS) for name, it in defaults_in(parent).items() if it is node)
     elif isinstance(parent, ast.Assign | ast.AnnAssign | ast.For | ast.comprehension):
         for target in parent.targets if isinstance(parent, ast.Assign) else [parent.target]:
             for it in target.elts if isinstance(target, ast.Tuple) else [target]:
@@ -370,7 +501,7 @@ def _is_left_looping(function: Function, use: _Use) -> bool:
         and not isinstance(parent_of(parent_of(use.node)), ast.Await)
     )
     is_left = is_task or (use.taker is not None and not use.is_submitted and not _is_builtin(use.taker))
-    return is_left and any(isinstance(it, ast.While) for it in ast.walk(function))
+    return is_left
 
 
 def _holders_in(file: File) -> Iterator[tuple[str, str]]:
