@@ -89,3 +89,7 @@ One run of 64 at a load of over 100 then showed an error: httpx's `ConnectTimeou
 
 **Still open.** That was a real fault, but not the only one: with the fix, the program passed 36 runs of 36, and gave `ConnectTimeout` again in one of another 12, at a load of 100.
 Nor was the call that stood still ever explained. It may only have been slow: the program takes 15 s on two free cores and a minute on two shared ones, and waits 20 s for each call.
+
+## A timeout that ran during a save
+
+At a load of 100 the program timed out before its kill, with every loop waiting in `connect` for a snapshot. So a call that "stood still" can be mere slowness: each of its connections and commands takes a snapshot. The same wait explains `ConnectTimeout`, and that is [fixed](R7505-save-uses-up-a-loops-timeout.md). `ReadError` was not seen again, and is not traced.
