@@ -8,4 +8,6 @@
 
 One in a placement group was still killed, by the end of that. So a program that has groups now ends its actors first, and its groups two quiet polls later (`tests/bugs/jobs/orphan_in_a_group_loses_its_open_files.py`).
 
+**Left.** Such actors end all at once, so the hook of one cannot call another.
+
 **Test.** `tests/bugs/jobs/orphaned_actor_loses_its_open_files.py`.

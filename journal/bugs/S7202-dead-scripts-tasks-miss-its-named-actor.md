@@ -4,8 +4,6 @@
 
 **Cause.** The end of a lease gave up its holds at once, and nothing else holds an actor that is found by name.
 
-**Fix.** If a driver leaves work behind, its named actors and groups are retained until its program is over.
+**Still open.** Retaining them until the program was over made the first test right, and [was undone](S7214-kept-names-starved-their-tasks.md). To pass the handle to the task is right.
 
-**Left.** The list of them is in the primary's memory, so it lacks those made before a failover. A submitted script's are not covered either (`tests/bugs/jobs/ended_jobs_tasks_miss_its_named_actor.py`): its handles are its worker's, and to keep its names for longer would hold up the job's next run.
-
-**Test.** `tests/bugs/jobs/dead_scripts_tasks_miss_its_named_actor.py`.
+**Tests.** `dead_scripts_tasks_miss_its_named_actor.py` and `ended_jobs_tasks_miss_its_named_actor.py`, in `tests/bugs/jobs`.

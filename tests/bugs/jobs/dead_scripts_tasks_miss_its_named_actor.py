@@ -1,4 +1,5 @@
-# Bug S7202: fixed.
+# Bug S7202: open.
+# Symptom: "Failed to look up"
 """ERROR, with the actor's state LOST: a script's named actor ends with the script, ahead of its saved tasks.
 
 A script makes a named counter and a named placement group, keeps both handles, and submits tasks that find them by

@@ -587,7 +587,7 @@ impl Shard {
     fn collect(&mut self, cx: &mut Context) {
         self.sweeper.poll(cx, &mut self.shard_log);
         while let Some(driver) = self.callers.poll_departed(cx.now) {
-            self.session_router().end_lease(cx, driver);
+            self.shard_log.commit(cx, Record::Leave(driver));
         }
         self.termination_check.poll(cx, &mut self.shard_log);
         self.lingering.poll(cx, &mut self.shard_log);

@@ -77,10 +77,6 @@ impl Leases {
         }
     }
 
-    pub(super) fn stop_retaining(&mut self, ids: impl Iterator<Item = ObjectId>, objects: &mut Objects) {
-        objects.release_all(ids.filter(|id| self.retained.remove(id).is_some()));
-    }
-
     pub(super) fn age(&mut self, objects: &mut Objects) {
         let mut expired = Vec::new();
         self.retained.retain(|id, ticks| {
@@ -94,10 +90,6 @@ impl Leases {
 }
 
 impl Lease {
-    pub fn is_holding(&self, id: ObjectId) -> bool {
-        self.holds.contains(&id)
-    }
-
     pub(super) fn hold(&mut self, ids: impl IntoIterator<Item = ObjectId>, objects: &mut Objects) {
         objects.hold_all(ids.into_iter().filter(|id| self.holds.insert(*id)));
     }

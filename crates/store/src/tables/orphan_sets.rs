@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, CallerId, Epoch, GroupId, Lsn, ObjectId, ShardId, Spec, codec};
+use upwell_protocol::{ActorId, CallerId, Epoch, GroupId, Lsn, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
 use super::objects::Objects;
@@ -184,10 +184,6 @@ pub(super) fn actors(tables: &Tables, driver: CallerId) -> impl Iterator<Item = 
     tables.orphan_sets.made.get(&driver).into_iter().flatten().copied()
 }
 
-pub fn ends_with(tables: &Tables, driver: CallerId, actor: ObjectId) -> bool {
-    tables.orphan_sets.made.get(&driver).is_some_and(|made| made.contains(&actor.task.actor()))
-}
-
 pub fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = GroupId> {
     let own = actors(tables, driver)
         .filter(|actor| tables.work_item(actor.task).is_some_and(|work_item| work_item.group().is_some()));
@@ -278,11 +274,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             // Such an orphan set always has survivors, so it is closed only by a poll.
             let word = if scattered.remove(&driver) { Word::Over } else { Word::Closed };
             let made = made.remove(&driver);
-            let actors = Vec::from_iter(made.iter().flatten().map(|actor| actor.object()));
             end_all(d, made, &ActorMessage::Orphan);
-            if d.tables.format >= ENDS_IN_ORDER_SINCE {
-                d.tables.leases.stop_retaining(actors.into_iter(), &mut d.tables.objects);
-            }
             d.tables.jobs.note_closing(driver);
             d.tables.script_lines.remove(&driver);
             d.tables.deleted_jobs.remove(&driver);

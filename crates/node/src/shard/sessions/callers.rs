@@ -16,8 +16,6 @@ pub(crate) struct Callers {
     session_of: Map<CallerId, SessionId>,
     /// Drivers that may come back, since when they have been away, and when their leases end if they do not.
     absent: BTreeMap<CallerId, Range<Time>>,
-    /// The actors and groups that each driver has made with a name, as far as this primary has seen.
-    pub named: BTreeMap<CallerId, Vec<ObjectId>>,
 }
 
 pub(crate) struct Caller {
@@ -81,13 +79,7 @@ impl Caller {
 
 impl Callers {
     pub fn new(last: CallerId) -> Self {
-        Callers {
-            last,
-            sessions: Map::default(),
-            session_of: Map::default(),
-            absent: BTreeMap::new(),
-            named: BTreeMap::new(),
-        }
+        Callers { last, sessions: Map::default(), session_of: Map::default(), absent: BTreeMap::new() }
     }
 
     pub fn add_worker(&mut self, session: SessionId) -> CallerId {

@@ -4,8 +4,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{Notice, Op, Reply, Request};
-use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Kind, Purpose, SessionId, Value, Variables};
-use upwell_store::tables::{By, Record, Tables, orphan_sets};
+use upwell_protocol::{BlobId, CallerId, Durability, Invalid, Purpose, SessionId, Value, Variables};
+use upwell_store::tables::{Record, Tables};
 
 use super::admission;
 use super::callers::Callers;
@@ -80,12 +80,6 @@ fn is_too_late(tables: &Tables, caller: CallerId, request: &Request) -> bool {
     exists && tables.leases().get(caller).is_none_or(|lease| request.number > lease.applied)
 }
 
-/// The named actor of an `upwell submit` is its script, which is to end with its one call.
-fn has_work_left(tables: &Tables, driver: CallerId) -> bool {
-    !orphan_sets::has_running_script(tables, driver)
-        && (orphan_sets::is_awaiting(tables, driver) || orphan_sets::is_busy(tables, driver))
-}
-
 impl SessionRouter<'_> {
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId, variables: Variables) {
         let caller = self.callers.add_worker(session);
@@ -140,20 +134,10 @@ impl SessionRouter<'_> {
         {
             self.handler.blob_replicator.copy_ahead(cx, self.handler.shard_log, value);
         }
-        let named = if let Op::Submit { spec, .. } = &request.op { Some(spec) } else { None };
-        let named = named.filter(|it| caller.driver && matches!(&it.kind, Kind::Actor(_, it) if it.name.is_some()));
-        let named = named.map(|spec| (caller.id, spec.id.actor().object()));
         caller.backlog.push_back(request);
         if caller.backlog.len() == batch_size(&caller.backlog) {
             caller.short_since = None;
             self.serve_backlog(cx, session);
-        }
-        if let Some((driver, actor)) = named {
-            let (named, tables) = (self.callers.named.entry(driver).or_default(), self.handler.shard_log.tables());
-            if named.len().is_power_of_two() {
-                named.retain(|earlier| tables.objects().contains(*earlier));
-            }
-            named.push(actor);
         }
     }
 
@@ -429,22 +413,8 @@ impl SessionRouter<'_> {
         if caller.driver && !died {
             self.callers.expect_back(caller.id, cx.now..cx.now + retention(cx));
         } else if shard_log.tables().leases().get(caller.id).is_some() {
-            self.end_lease(cx, caller.id);
+            shard_log.commit(cx, Record::Leave(caller.id));
         }
-    }
-
-    /// Work that a driver leaves may yet look its actors up by name. So those are kept until its program is over.
-    pub fn end_lease(&mut self, cx: &mut Context, caller: CallerId) {
-        let (shard_log, mut named) =
-            (&mut *self.handler.shard_log, self.callers.named.remove(&caller).unwrap_or_default());
-        let tables = shard_log.tables();
-        if let Some(lease) = tables.leases().get(caller).filter(|_| !named.is_empty() && has_work_left(tables, caller))
-        {
-            named.retain(|actor| lease.is_holding(*actor) && orphan_sets::ends_with(tables, caller, *actor));
-            let by = By::Lease { caller, number: lease.applied, driver: true, work_item: None };
-            named.into_iter().for_each(|object| shard_log.commit(cx, Record::Pin { by, object }));
-        }
-        shard_log.commit(cx, Record::Leave(caller));
     }
 
     /// A driver that is away hears of it when it comes back.
