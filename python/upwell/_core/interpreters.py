@@ -11,6 +11,7 @@ import os
 import pickle
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._core import environments, lock_task, upcalls
@@ -99,15 +100,17 @@ def _with_interpreter(environment: Environment, runtime_env: dict[str, Any], att
 
 def _needs_of_wheels(runtime_env: dict[str, Any], environment: Environment, session: Session) -> tuple[str, ...]:
     """Of those among the `py_modules` that it names."""
-    named = zip(runtime_env.get("py_modules") or (), environment.modules, strict=False)
-    wheels = [package for source, package in named if str(source).endswith(".whl")]
-    for wheel in (it for it in wheels if it.first_digest not in _needs):
-        from upwell._installer.requirements import needs_of_wheel
+    named = list(zip(runtime_env.get("py_modules") or (), environment.modules, strict=False))
+    if not (wheels := [package for source, package in named if str(source).endswith(".whl")]):
+        return ()
+    from upwell._installer.requirements import needs_of_wheel, unmet
 
+    for wheel in (it for it in wheels if it.first_digest not in _needs):
         (payload,) = _apart(functools.partial(session.get, [wheel.archive], None))
         data = value_of(payload)  # A worker reports what is wrong with one that is gone or damaged.
         _needs[wheel.first_digest] = needs_of_wheel(data) if isinstance(data, bytes) and data[:2] == b"PK" else []
-    return tuple(need for wheel in wheels for need in _needs[wheel.first_digest])
+    modules = (Path(getattr(source, "__name__", source)) for source, _ in named)
+    return unmet((need for wheel in wheels for need in _needs[wheel.first_digest]), modules)
 
 
 def await_lock(attachment: Attachment) -> None:

@@ -6,7 +6,6 @@ import csv
 import functools
 import json
 import os
-import re
 import shutil
 import site
 import sys
@@ -16,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from upwell._installer import late_path
+from upwell._installer.requirements import normalized
 from upwell._installer.tools import Shell
 
 FAILURE = "The packages of a runtime_env could not be installed"
@@ -41,10 +41,6 @@ class Distribution(NamedTuple):
     def record(self) -> list[list[str]]:
         """The path of each file, from the folder of packages, with its hash and its size."""
         return list(csv.reader((self.receipt / "RECORD").read_text().splitlines()))
-
-
-def normalized(name: str) -> str:
-    return re.sub(r"[-_.]+", "-", name).lower()
 
 
 def packages_folder(environment: Path) -> Path:

@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from upwell._installer import drafts
-from upwell._installer.drafts import FAILURE, Draft, normalized
-from upwell._installer.requirements import Requirements, as_word, folder_of_links, option_in, path_in
+from upwell._installer.drafts import FAILURE, Draft
+from upwell._installer.requirements import Requirements, as_word, folder_of_links, normalized, option_in, path_in
 from upwell.exceptions import RuntimeEnvSetupError
 
 _FAILED_CHECK = "The packages of a runtime_env fail their check"

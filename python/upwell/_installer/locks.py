@@ -13,12 +13,13 @@ from typing import NamedTuple
 
 from upwell._installer import contents, drafts, installers, shelf
 from upwell._installer.drafts import Draft
-from upwell._installer.requirements import Requirements, folder_of_links, option_in, path_in
+from upwell._installer.requirements import Requirements, folder_of_links, normalized, option_in, path_in
 from upwell._installer.tools import Shell
 from upwell.exceptions import RuntimeEnvSetupError
 
 _NO_SOURCES = "", "--requirement", "--constraint", "--editable", "--require-hashes"
 _HASHED = re.compile(r"([\w.-]+).*?(\s--hash[=\s].*)")
+_NORMAL_VERSION = re.compile(r"(N!)?N(\.N)*((a|b|rc)N)?(\.postN)?(\.devN)?".replace("N", r"(0|[1-9]\d*)"))
 _MAX_SPARE_COPY_BYTES = 100 << 20
 """A folder of wheels may be written over, so what came from one is carried too, unless it is larger than this."""
 
@@ -147,13 +148,13 @@ def _by_name(hashes: list[tuple[str, str]]) -> dict[str, str]:
     """A package may have a line for each version of Python."""
     joined: dict[str, str] = {}
     for name, options in hashes:
-        joined[drafts.normalized(name)] = joined.get(drafts.normalized(name), "") + options
+        joined[normalized(name)] = joined.get(normalized(name), "") + options
     return joined
 
 
 def _pin(name: str, version: str) -> str:
-    """`==1.0` would also take `1.0+cu128`, and prefer it."""
-    return f"{name}==={version}"
+    """`==1.0` would also take `1.0+cu128`, and prefer it. But for pip, `===` matches only a normal form."""
+    return f"{name}{'===' if _NORMAL_VERSION.fullmatch(version) else '=='}{version}"
 
 
 def _hash(value: object) -> str:

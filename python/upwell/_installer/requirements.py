@@ -114,6 +114,16 @@ def needs_of_wheel(wheel: bytes) -> list[str]:
     return [it for it in needs if not re.search(r"(?i)^ray(?![\w.-])|\bextra\s*==", it)]
 
 
+def unmet(needs: Iterable[str], modules: Iterable[Path]) -> tuple[str, ...]:
+    """Those that name none of these wheels, folders or files."""
+    names = {normalized(it.name.partition("-")[0] if it.suffix == ".whl" else it.stem) for it in modules}
+    return tuple(it for it in needs if normalized(re.split(r"[^\w.-]", it)[0]) not in names)
+
+
+def normalized(name: str) -> str:
+    return re.sub(r"[-_.]+", "-", name).lower()
+
+
 def as_word(path: str) -> str:
     """No quoting keeps a number sign from beginning a comment."""
     return path if shlex.quote(path) == path else Path(path).as_uri()

@@ -171,6 +171,8 @@ class Checkpointer:
         numbers = raw_descriptors.opened() if self._dependencies.sees_descriptors else []
         if numbers and not self._may_do_without(pickler):
             raw_descriptors.refuse_own(numbers, pickler.outside)
+        if not (self._saves_itself or self._knowledge.rebuilt):
+            descriptor_state.refuse_hidden_locks(pickler.outside)
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)

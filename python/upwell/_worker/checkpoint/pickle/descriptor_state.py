@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import fcntl
 import io
 import os
+import pickle
 import stat
 import struct
 from collections.abc import Iterable
@@ -12,6 +14,7 @@ from typing import Any, NamedTuple
 
 from upwell._core import procfs
 from upwell._core.process import process
+from upwell._worker.checkpoint.pickle import raw_descriptors
 from upwell._worker.effects.files import handles
 
 _STREAMS = 1, 2
@@ -27,15 +30,27 @@ class Saved(NamedTuple):
 
 
 def save(pickled: Iterable[Any]) -> Saved:
-    files = {handles.real_fileno(it): it for it in pickled if type(it) is io.FileIO and not it.closed}
+    files = _files_among(pickled)
     locks = [(file, *lock) for descriptor, file in files.items() for lock in _locks_of(descriptor)]
     streams = {}
     for number in filter(_is_redirected, () if process.is_script else _STREAMS):
-        twins = (
-            file for descriptor, file in files.items() if file.writable() and os.path.sameopenfile(descriptor, number)
-        )
-        streams[number] = next(twins, None) or io.FileIO(number, "w", closefd=False)
+        twins = (it for other, it in files.items() if it.writable() and os.path.sameopenfile(other, number))
+        files[number] = streams[number] = next(twins, None) or io.FileIO(number, "w", closefd=False)
     return Saved(locks, streams)
+
+
+def refuse_hidden_locks(pickled: Iterable[Any]) -> None:
+    """As `filelock` has one, by a plain number. SQLite's are of another kind, and it takes them again."""
+    files = _files_among(pickled)
+    for number in raw_descriptors.opened():
+        with contextlib.suppress(OSError):
+            is_hidden = handles.is_regular(number) and not any(os.path.sameopenfile(number, it) for it in files)
+            if is_hidden and any(kind == b"FLOCK" for kind, *_ in _locks_of(number)):
+                raise pickle.PicklingError(f"it has locked {os.readlink(procfs.link_to(number))} by a file descriptor")
+
+
+def _files_among(pickled: Iterable[Any]) -> dict[int, io.FileIO]:
+    return {handles.real_fileno(it): it for it in pickled if type(it) is io.FileIO and not it.closed}
 
 
 def restore(saved: Saved) -> None:

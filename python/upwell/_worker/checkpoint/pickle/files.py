@@ -24,7 +24,7 @@ from typing import Any, NamedTuple, NoReturn
 from upwell._core import procfs
 from upwell._native import ProtectedMaps, address_of, digest
 from upwell._worker.checkpoint.pickle import unnamed_files
-from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
+from upwell._worker.checkpoint.pickle.raw_descriptors import descriptor_of, move_back
 from upwell._worker.effects.files import buffers, handles, maps, opening
 from upwell._worker.effects.processes import segments
 from upwell._worker.replay import contents, disks, owned
@@ -294,7 +294,8 @@ def reduce_map(memory: mmap.mmap) -> tuple[Any, ...]:
     if mapping.path is None or (mapping.is_writable and not mapping.is_shared):
         return _copied_map, (pickle.PickleBuffer(memory), memory.tell())
     if not mapping.is_writable:
-        with io.FileIO(mapping.path) as file:
+        kept = descriptor_of(mapping.identity)  # To close another would give up the actor's locks on the file.
+        with io.FileIO(mapping.path) if kept is None else io.FileIO(kept, closefd=False) as file:
             return _read_map, (mapping, len(memory), memory.tell(), contents.of(file.fileno(), mapping.path))
     memory.flush()
     if not segments.is_segment(mapping.path):  # A copy of another's would part the two in silence.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
 import io
 import os
 import pickle
@@ -20,6 +22,16 @@ _reserved: set[int] = set()
 def opened() -> list[int]:
     """By the actor."""
     return sorted({it.number for it in open_descriptors()} - cleanups.engines_descriptors)
+
+
+def descriptor_of(identity: tuple[int, int]) -> int | None:
+    """One that can read the file with this device and inode, as each map keeps."""
+    for number in procfs.descriptors():
+        with contextlib.suppress(OSError):
+            is_readable = fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_WRONLY | os.O_PATH) == 0
+            if is_readable and ((status := os.fstat(number)).st_dev, status.st_ino) == identity:
+                return number
+    return None
 
 
 def refuse_own(numbers: list[int], pickled: Iterable[Any]) -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import io
 import mmap
 import os
@@ -12,7 +11,7 @@ from typing import Any
 
 from upwell._core import procfs
 from upwell._native import memory_file
-from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
+from upwell._worker.checkpoint.pickle.raw_descriptors import descriptor_of, move_back
 
 
 class _UnnamedFile:
@@ -37,13 +36,10 @@ def behind(descriptor: int) -> _UnnamedFile:
 
 
 def mapped_as(identity: tuple[int, int]) -> _UnnamedFile | None:
-    """By its device and inode. A map keeps a descriptor of its file, if it has one."""
-    for descriptor in procfs.descriptors():
-        with contextlib.suppress(OSError):
-            if ((status := os.fstat(descriptor)).st_dev, status.st_ino) == identity and not status.st_nlink:
-                (file := behind(descriptor)).is_mapped = True
-                return file
-    return None
+    if (descriptor := descriptor_of(identity)) is None or os.fstat(descriptor).st_nlink:
+        return None
+    (file := behind(descriptor)).is_mapped = True
+    return file
 
 
 def copy_of(data: bytes, is_mapped: bool) -> Any:

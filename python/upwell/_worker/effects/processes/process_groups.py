@@ -83,8 +83,8 @@ def _guard_waits() -> None:
     def guard_poll(real: Any, _name: str) -> Any:
         def poll(work: Any) -> Any:
             if has_ended := real(work):
-                with contextlib.suppress(Exception):
-                    work.wait()
+                with contextlib.suppress(Exception):  # To wait twice for a send itself would wait for the next.
+                    (work.get_future() if hasattr(work, "get_future") else work).wait()
             return has_ended
 
         return poll
