@@ -4,9 +4,9 @@ import textwrap
 
 import pytest
 
-from upwell._commands.edits.carrying_over import obstacles_to
-from upwell._commands.edits.uses import Progress
+from upwell._commands.carrying_over import obstacles_to
 from upwell._core import pauses
+from upwell._worker.steps.uses import Progress
 
 SCRIPT = """\
     import numpy as np, ray, lab
@@ -97,6 +97,15 @@ LAB = """\
     class Server:
         def answer(self): return helper()
     def helper(): return 27
+
+    class Table:
+        def __init__(self, kind): self.first = getattr(self, kind)()
+        def linear(self): return 29
+        def __hash__(self): return 30
+
+    async def poll():
+        while await ready(): print(28)
+    def begin(): asyncio.create_task(poll())
 """
 FILES = {
     "/p/job.py": SCRIPT,
@@ -147,7 +156,7 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
         ("step(self):\n        return self.rate", "step(self, batch): pass", "Learner.step: its callers keep"),
         ("num_cpus=1", "num_cpus=2", "Learner: its decorators"),
         ("class Learner:", "class Learner(Base):", "Learner: its instances keep"),
-        ("RATE = 0.1", "RATE = 0.2", "RATE: it is used by __init__, which has run already"),
+        ("RATE = 0.1", "RATE = 0.2", "RATE: it is used by Learner.__init__, which has run already"),
         ("settings = parse()", "settings = parse(1)", "job.py:3: the script's own statements"),
         ("RATE = 0.1", "RATE = 0.1\nclass Other: pass", "Other: a script can gain plain functions"),
         ('"late"', '"later"', "last: the script may be yet to define it"),
@@ -171,10 +180,17 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
         ("yield 19", "yield 0", "batches: the generator that it makes"),
         ("size: int = 21", "size: int = 0", "Settings.size: its decorator or its base"),
         ("count = 23", "count = 0", "count: the job may have changed"),
-        ("self.at = 24", "self.at = 0", "World.reset: it is used by __init__"),
+        ("self.at = 24", "self.at = 0", "World.reset: it is used by World.__init__"),
         ("return 25", "return 0", "World.serve: it is given to threading.Thread"),
+        ("return 29", "return 0", "Table.linear: it is used by Table.__init__"),
+        ("return 30", "return 0", "Table.__hash__: Python calls it unseen"),
+        ("print(28)", "print(0)", "poll: the loop that is started"),
         ("def serve(self): return 26", "pass", "serve: it cannot be taken away"),
-        ("class Reach(World):", "class Reach(World):\n    def reset(self): pass", "reset: it is used by __init__"),
+        (
+            "class Reach(World):",
+            "class Reach(World):\n    def reset(self): pass",
+            "reset: it is used by World.__init__",
+        ),
         ("class Reach(World):", "class Reach(World):\n    def __eq__(self, _): pass", "Reach.__eq__"),
         ("def helper(): return 27", "def helper(): return 27\ndef helper(): pass", "helper: it has been bound already"),
     ],
@@ -182,6 +198,19 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
 def test_any_other_is_refused_by_name(old, new, expected):
     found = obstacles(old, new)
     assert any(expected in it for it in found), found
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "lab.Server.options(lifetime='detached').remote()",
+        "lab.Server.options(deterministic=True).remote()",
+        "subprocess.run([sys.executable, 'evaluate.py'])",
+    ],
+)
+def test_an_edit_is_refused_if_the_job_may_go_on_to_start_what_takes_none(monkeypatch, line):
+    monkeypatch.setitem(FILES, "/p/job.py", f"{SCRIPT}    {line}\n")
+    assert "takes no edits" in obstacles("return 27", "return 0")[0]
 
 
 @pytest.mark.parametrize(

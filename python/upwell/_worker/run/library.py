@@ -9,7 +9,7 @@ import hashlib
 import signal
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
-from upwell._core import classes
+from upwell._core import base, classes
 from upwell._core.code import Parcel
 from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
@@ -22,6 +22,8 @@ from upwell._worker.run.inheritance import Inheritance
 from upwell._worker.run.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
     from upwell._native import Incoming, ObjectRef, Run, Session
     from upwell._worker.steps.mending import Mender
 
@@ -74,6 +76,8 @@ class Library:
         if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
         loaded.code[2].enter()
+        if process.mender and loaded.own_classes.versions:  # They are as they were sent again.
+            process.mender.mend_arrivals(loaded.definitions)
         if self._surroundings.folders:
             self._surroundings.check_files()
         return loaded
@@ -86,7 +90,7 @@ class Library:
                     each.inheritance.note_names(each.target, each.definitions)
             return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
 
-    def load(self, payload: Incoming, heeded: int = 0) -> Loaded:
+    def load(self, payload: Incoming, heeded: Callable[[], int] = int) -> Loaded:
         """`heeded` counts the job's answers that an actor had taken when it was pickled."""
         if is_error(payload):
             raise exception_of(payload)
@@ -98,7 +102,7 @@ class Library:
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
             if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
-                self._mender(attachment).begin_loading(heeded)
+                self._mender(attachment).begin_loading(heeded())
             fingerprint = self._make_room(parcel)
             unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)
@@ -180,6 +184,8 @@ ENTERING = Library._enter.__code__
 def _unpack_as_edited(parcel: Parcel) -> tuple[Any, list[Any]]:
     from upwell._worker.steps import edits
 
+    with unrecorded():
+        base.preload_numpy()  # Only now, since its `runtime_env` may have another.
     edits.follow_working_dir()
     target, definitions = parcel.unpack()
     edits.apply_to_code(definitions)
