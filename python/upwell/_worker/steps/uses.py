@@ -6,27 +6,30 @@ import ast
 import builtins
 import enum
 import functools
+import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from upwell._commands.edits.sources import (
+from upwell._core import pauses
+from upwell._worker.steps.syntax_trees import (
     Definition,
     File,
     Function,
     Scope,
     Sources,
     ancestors_of,
+    is_remote,
     is_remote_code,
+    module_name_of,
+    name_of,
     names_of,
     parent_of,
     root_of,
     scopes_of,
 )
-from upwell._commands.handled_errors import is_remote, name_of
-from upwell._commands.reentry import places
-from upwell._core import pauses
 
 CONSTRUCTORS = "__init__", "__new__", "__post_init__", "__init_subclass__", "__set_name__"
+_PLAIN_SPECIAL_METHODS = "__call__", "__getitem__", "__repr__", "__str__", "__enter__", "__exit__", "__ray_shutdown__"
 _PROPERTIES = "property", "setter", "getter", "deleter"
 _TRANSPARENT = {*_PROPERTIES, "staticmethod", "classmethod", "abstractmethod", "override", "final", "wraps", "partial"}
 _TRANSPARENT |= {"contextmanager", "asynccontextmanager", "remote", "method", "unrecorded"}
@@ -41,7 +44,10 @@ _CARRIERS = (
     ast.Subscript | ast.List | ast.Tuple | ast.Set | ast.Dict | ast.IfExp | ast.BoolOp | ast.Starred | ast.keyword
 )
 _CARRIERS |= ast.ListComp | ast.DictComp | ast.GeneratorExp | ast.NamedExpr
-_COMMAND = "a Python command that the job runs"
+_HOLDING: dict[object, str] = {("lifetime", "detached"): pauses.DETACHED, ("deterministic", True): pauses.DETERMINISTIC}
+_CHILDREN = r"""\bfork\(|["'](spawn|forkserver)["']"""
+"""A child that is spawned later reads the script from its file."""
+_COMMAND = "a Python command of"
 
 
 class Kind(enum.Enum):
@@ -78,6 +84,8 @@ class Progress(NamedTuple):
     """As `Notes.holders` has them."""
     place: pauses.Place | None = None
     """With the path that the submitter had."""
+    line: int = 0
+    """Of that place."""
 
     def has_raised_in(self, file: File, scope: Scope) -> bool:
         names = () if isinstance(scope, ast.Module) else names_of(scope)
@@ -107,7 +115,13 @@ class Uses:
 
     def obstacle_to(self, name: Name) -> str | None:
         """Why some part of the job would go on as before an edit of this."""
-        return next(self._keepers_of(name), None) or next(self._holders_of(name), None)
+        return next(self.keepers_of(name), None) or next(self._holders_of(name), None)
+
+    def imports_of(self, edited: Name) -> Iterator[str]:
+        """Where it has been used as a file was imported."""
+        uses = (use for _, found in self._spread(edited, follows_submissions=False) for use in found)
+        ran = (it for it in uses if it.runs and self._has_run_for_good(it, is_value=False))
+        return (f"it has been used at {it.file.at(it.node)}, which is not run again" for it in ran)
 
     def is_transparent(self, file: File, decorator: ast.expr) -> bool:
         if isinstance(decorator, ast.Call) and name_of(decorator) == "partial" and decorator.args:
@@ -118,13 +132,25 @@ class Uses:
             return True
         return bool(own) and not file.library_of(callee) and all(_keeps_nothing(*it) for it in own)
 
-    def _keepers_of(self, edited: Name) -> Iterator[str]:
+    def keepers_of(self, edited: Name) -> Iterator[str]:
         """Of its results, of a trace of it, or of a run of it that does not end."""
         for name, uses in self._spread(edited, follows_submissions=False):
-            it = "it" if name == edited else f"it is used by {name.word}, which"
-            if (node := name.definition) and name.kind is not Kind.FACTORY:
-                if node.name in CONSTRUCTORS and not self._progress.has_raised_in(name.file, node):
+            user = ".".join(names_of(name.definition)) if name.definition else name.word
+            it = "it" if name == edited else f"it is used by {user}, which"
+            if (
+                (node := name.definition)
+                and name.kind is not Kind.FACTORY
+                and not self._progress.is_running(name.file, node)
+            ):
+                if node.name in CONSTRUCTORS:
                     yield f"{it} has run already. Give living instances an attribute by their class, or by --run"
+                elif (
+                    name == edited
+                    and node.name.startswith("__")
+                    and node.name.endswith("__")
+                    and node.name not in _PLAIN_SPECIAL_METHODS
+                ):
+                    yield "Python calls it unseen, and what it has given may have been kept"
                 for decorator in (each for each in node.decorator_list if not self.is_transparent(name.file, each)):
                     yield f"{it} has @{ast.unparse(decorator)}, and that may keep a trace or a result"
                 if node.name in _TRACED_METHODS and isinstance(name.scope, ast.ClassDef) and self._traces:
@@ -137,6 +163,8 @@ class Uses:
                     yield f"{it} has been used at {at}, which is not run again"
                 elif is_edited and node and _yields(node) and not self._ends_with_its_step(use):
                     yield f"the generator that it makes at {at} may be under way"
+                elif is_edited and node and _is_left_looping(node, use):
+                    yield f"the loop that is started at {at} may be under way"
 
     def _holders_of(self, edited: Name) -> Iterator[str]:
         """The processes that take no edits. Any object or function may have been passed to one."""
@@ -154,11 +182,13 @@ class Uses:
 
     @functools.cached_property
     def _holders(self) -> list[tuple[str, str]]:
-        runners = set(self._sources.matching(r"subprocess|os\.(system|popen|exec|spawn)"))
-        commands = [(_COMMAND, "")] * bool(runners & set(self._sources.matching(_COMMANDS)))
-        return sorted(
-            {*self._progress.holders, *commands, *((pauses.CHILD, "") for _ in self._sources.matching(r"\bfork\("))}
-        )
+        """Those that there are, and those that the source may go on to make."""
+        matching = self._sources.matching
+        runners = set(matching(r"subprocess|os\.(system|popen|exec|spawn)")) & set(matching(_COMMANDS))
+        found = {*self._progress.holders, *((_COMMAND, os.path.basename(it)) for it in runners)}
+        found.update((pauses.CHILD, "") for _ in matching(_CHILDREN))
+        found.update(it for path in matching("detached|deterministic") for it in _holders_in(self._sources[path]))
+        return sorted(found)
 
     @functools.cached_property
     def _traces(self) -> bool:
@@ -183,7 +213,7 @@ class Uses:
         way = [(it, child) for it, child in ancestors_of(use.node) if it in ancestors[: ancestors.index(scope)]]
         if any(isinstance(it, ast.While) or (isinstance(it, ast.For) and child in it.body) for it, child in way):
             return False
-        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._line_of_place():
+        if self._progress.has_raised_in(use.file, scope) and vars(use.node)["lineno"] >= self._progress.line:
             return False
         if is_value or any(isinstance(it, Definition | ast.ImportFrom) for it, _ in way):
             return True
@@ -191,11 +221,6 @@ class Uses:
         stored = {it.id for it in ast.walk(statement) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
         bound = self._progress.bound
         return isinstance(statement, ast.Assign | ast.AnnAssign) and (bound is None or not bound.isdisjoint(stored))
-
-    def _line_of_place(self) -> int:
-        place = self._progress.place
-        assert place is not None
-        return places.block_at(places.scope_of(places.parse(place.source), place.names), place.path)[0].lineno
 
     def _ends_with_its_step(self, use: _Use) -> bool:
         """Of a generator."""
@@ -226,6 +251,9 @@ class Uses:
                 seen.update(more)
 
     def _uses_of(self, name: Name) -> Iterator[_Use]:
+        for file, node in self._sources.nodes_named("getattr", name.file.path):
+            if isinstance(call := parent_of(node), ast.Call) and _may_look_up(call, name):
+                yield _use_of(file, call, name.kind)
         for file, node in self._sources.nodes_named(name.word, name.file.path):
             if isinstance(node, ast.alias) and isinstance(name.scope, ast.Module):
                 others = (name._replace(word=node.asname, file=file, scope=file.tree),) if node.asname else ()
@@ -245,6 +273,16 @@ class Uses:
 
 def _is_librarys(file: File, alias: ast.alias) -> bool:
     return bool(file.library_of(ast.Name(alias.asname or alias.name)))
+
+
+def _may_look_up(getting: ast.Call, name: Name) -> bool:
+    """As `getattr(rewards, settings.reward)` may any function of that module."""
+    owner, key, *_ = *getting.args, None, None
+    if owner is None or isinstance(key, ast.Constant):
+        return getattr(key, "value", None) == name.word
+    if isinstance(name.scope, ast.ClassDef):
+        return name_of(owner) == "self" and name.scope in scopes_of(getting)
+    return isinstance(name.scope, ast.Module) and name_of(owner) == module_name_of(name.file.path)
 
 
 def _may_mean(file: File, node: ast.Name | ast.Attribute, name: Name) -> bool:
@@ -322,6 +360,28 @@ def _is_builtin(call: ast.Call) -> bool:
 
 def _yields(function: Function) -> bool:
     return any(isinstance(it, ast.Yield | ast.YieldFrom) and scopes_of(it)[0] is function for it in ast.walk(function))
+
+
+def _is_left_looping(function: Function, use: _Use) -> bool:
+    """As by a pool's `submit`, or by `create_task`."""
+    is_task = (
+        isinstance(function, ast.AsyncFunctionDef)
+        and use.runs
+        and not isinstance(parent_of(parent_of(use.node)), ast.Await)
+    )
+    is_left = is_task or (use.taker is not None and not use.is_submitted and not _is_builtin(use.taker))
+    return is_left and any(isinstance(it, ast.While) for it in ast.walk(function))
+
+
+def _holders_in(file: File) -> Iterator[tuple[str, str]]:
+    """The actors that take no edits, by their options."""
+    for node in (it for it in ast.walk(file.tree) if isinstance(it, ast.keyword)):
+        kind, call = _HOLDING.get((node.arg, getattr(node.value, "value", None))), parent_of(node)
+        if kind and isinstance(call, ast.Call):
+            owner = call.func.value if isinstance(call.func, ast.Attribute) and call.func.attr == "options" else None
+            name = name_of(owner) if owner else getattr(parent_of(call), "name", "")
+            if any(isinstance(it, ast.ClassDef) for it in file.by_word.get(name, ())) or name[:1].isupper():
+                yield kind, name
 
 
 def _keeps_nothing(file: File, decorator: ast.AST) -> bool:
