@@ -64,7 +64,7 @@ def note() -> None:
 def note_change() -> None:
     """Ahead of one to the outside. When a trial ends depends on timing, and every run must compare the same writes. So
     it waits for those that are under way. Any thread that is no waiter by then may come first in a replay."""
-    if _suspects and not all(it.may_pass() for it in list(_suspects)):
+    if _suspects and (Races.has_any() or not all(it.may_pass() for it in list(_suspects))):
         Races.set_has_any(True)
         Races.note()
 
