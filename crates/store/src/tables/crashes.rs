@@ -9,7 +9,7 @@ use upwell_protocol::{ExtraOptions, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::work_item::{StepId, WorkItem};
-use super::{actor_messages, cancel, output_snapshots, progress, restarts, retained_log, unwinding, waypoints};
+use super::{Tables, actor_messages, cancel, output_snapshots, progress, restarts, retained_log, unwinding, waypoints};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -24,6 +24,7 @@ const MAX_DEATHS_ON_CHAIN: u32 = 64;
 /// An actor that is killed when it is whole may need a pause or another machine, but its chain is not to blame.
 const MAX_DEATHS_AT_REST: u32 = 8;
 const COUNTS_IN_A_ROW_SINCE: u32 = 39;
+const SPARES_CHAINS_SINCE: u32 = 39;
 
 /// How a worker died.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +85,8 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
         is_own_doing && (work_item.is_reserve_doomed() || is_last_rerun || is_chain_doomed(work_item, &during));
     if work_item.crashes >= MAX_DEATHS_ON_CHAIN {
         output_snapshots::discard(d.tables, id);
+    } else if is_doomed && d.tables.format >= SPARES_CHAINS_SINCE && may_unwind_in_chain(d.tables, id, &during) {
+        output_snapshots::put_in_reserve(d.tables, id);
     } else if is_doomed && waypoints::handle_doom(d.tables, id) {
         return;
     }
@@ -149,6 +152,16 @@ fn is_chain_doomed(work_item: &WorkItem, during: &During) -> bool {
         During::Steps(steps) => steps.iter().any(is_stuck),
         During::Rest | During::Recovery => work_item.crashes > 0,
     }
+}
+
+/// A call that overlaps with others can be unwound in a doomed chain once it has failed. If no replay repeats the others,
+/// that is the only way for their actor to live.
+fn may_unwind_in_chain(tables: &Tables, id: TaskId, during: &During) -> bool {
+    let (During::Steps(steps), Some(work_item)) = (during, tables.work_item(id)) else { return false };
+    work_item.background().is_some()
+        && work_item.current_chain().is_some()
+        && !work_item.has_waypoints()
+        && steps.iter().all(|(index, _)| *index > 0 && work_item.can_unwind(*index))
 }
 
 fn is_last_exact_rerun(work_item: &WorkItem, during: &During) -> bool {
