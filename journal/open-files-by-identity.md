@@ -6,7 +6,7 @@ A replay, a pickle and an image each opened a file again by its path. A descript
 
 ## The design
 
-An opening logs its file's `FileIdentity` (`replay/identities.py`): the disk, the inode and the birth. It also logs where the file really lay. Every way back goes through `Handle._locate`, and a restore checks what it has been given.
+An opening logs its file's `FileIdentity` (`replay/identities.py`): the disk, the inode and the birth. It also logs where the file really lay. Every way back goes through `RealFile._locate` (`effects/files/real_files.py`), and a restore checks what it has been given.
 
 | What is found | A writer | A reader |
 |---|---|---|
@@ -32,4 +32,13 @@ So a replay no longer makes a stand-in under a user's name.
 
 ## What it costs
 
-An opening makes about ten more system calls, and its entry is about 60 bytes longer. Writes and appends make none.
+An opening's entry is about 60 bytes longer, and a temporary file is synced as it is made. This is the worker's CPU time for each operation of an actor, on ext4 with three nodes. Each figure is the median of five calls, and there were two runs of each build. The machine had a load of over 100, so only a large difference would show.
+
+| Operation | 0.3.0 | Now |
+|---|---|---|
+| An append by `os.write` | 10 and 11 µs | 11 and 10 µs |
+| Open, write a byte, close | 2.6 and 3.4 ms | 2.6 and 3.1 ms |
+| Write 100 kB and rename it | 7.3 and 6.1 ms | 6.7 and 8.3 ms |
+| Open, read, close | 0.36 and 0.48 ms | 0.54 and 0.38 ms |
+
+The last was 0.96 and 0.58 ms before a folder's disk was cached. The main job was not timed with this change alone.

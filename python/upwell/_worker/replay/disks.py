@@ -75,6 +75,12 @@ def disk_of(path: str) -> Disk:
     return ()
 
 
+@functools.lru_cache(256)
+def disk_in(folder: str, device: int) -> Disk:
+    """For a file on this device, in a folder whose path leads through no link."""
+    return disk_of(os.path.join(folder, "*"))
+
+
 def _disk_at(folder: str) -> Disk:
     disk = _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
     if disk and (any((sources := _sources()).values()) or len(disk) == 1):
@@ -424,6 +430,7 @@ def descriptor_of(status: os.stat_result) -> int | None:
 def note_restore(put_back: list[str]) -> None:
     """For a process that has been restored from an image, which had to make these files and folders."""
     _disk.cache_clear()
+    disk_in.cache_clear()
     _label_at.cache_clear()
     _sources.cache_clear()
     _put_back.clear()

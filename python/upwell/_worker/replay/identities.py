@@ -4,17 +4,21 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import ctypes
 import os
+import zlib
 from collections.abc import Callable
 from os import fstat, stat
 from pathlib import PurePath
 from typing import NamedTuple
 
-from upwell._core.recording import unrecorded
+from upwell._core.recording import exempted, unrecorded
 from upwell._native import birth_ns
 from upwell._worker.replay import disks
 
 _MAX_SEARCHED_NAMES = 100_000
+_MAX_HANDLE_BYTES, _AT_EMPTY_PATH = 128, 0x1000
+_name_to_handle_at = ctypes.CDLL(None).name_to_handle_at
 
 
 class FileIdentity(NamedTuple):
@@ -27,10 +31,10 @@ class FileIdentity(NamedTuple):
 
     @staticmethod
     def of(descriptor: int, path: str) -> FileIdentity:
-        disk = disks.disk_of(path)
-        return FileIdentity(
-            fstat(descriptor).st_ino, birth_ns(descriptor) or 0, disk, () if disk else _folders_of(path)
-        )
+        """The `path` leads through no link."""
+        status = fstat(descriptor)
+        disk = disks.disk_in(os.path.dirname(path), status.st_dev)
+        return FileIdentity(status.st_ino, birth_ns(descriptor) or 0, disk, () if disk else _folders_of(path))
 
     def is_at(self, path: str) -> bool:
         return disks.is_at((self.inode, self.born_ns), path)
@@ -66,6 +70,17 @@ class FileIdentity(NamedTuple):
                         if is_thorough and entry.is_dir(follow_symlinks=False) and entry.path not in seen:
                             folders.append(entry.path)
         return None
+
+
+@exempted
+def generation_of(descriptor: int) -> int:
+    """Tells a file from a later one with its inode, or is 0. It is its birth, or else is made of the handle by which
+    NFS would know it. FUSE may give one file several of those, so only a match says anything."""
+    if born_ns := birth_ns(descriptor):
+        return born_ns
+    handle, mount = (ctypes.c_uint * (2 + _MAX_HANDLE_BYTES // 4))(_MAX_HANDLE_BYTES), ctypes.c_int()
+    has_failed = _name_to_handle_at(descriptor, b"", handle, ctypes.byref(mount), _AT_EMPTY_PATH)
+    return 0 if has_failed else ~zlib.crc32(handle)
 
 
 def _folders_of(path: str) -> tuple[int, ...]:

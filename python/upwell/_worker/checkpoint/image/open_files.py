@@ -22,7 +22,7 @@ from upwell._core.recording import unrecorded
 from upwell._native import ChildMaps, ProtectedMaps, Recorder, open_descriptors
 from upwell._worker.checkpoint.image import locked_files
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity, is_database
-from upwell._worker.effects.files import handles, maps
+from upwell._worker.effects.files import handles, maps, real_files
 from upwell._worker.effects.processes import segments
 from upwell._worker.effects.sqlite import open_databases
 from upwell._worker.replay import disks, made, native_reads, owned
@@ -274,7 +274,7 @@ def _reopen(file: _File, contents: bytes) -> int:
     if file.status.st_nlink:
         return os.open(file.path, file.flags)
     is_in_memory = file.path.startswith(_IN_MEMORY)
-    opened = handles.placeholder() if is_in_memory else handles.nameless_file(os.path.dirname(file.path))
+    opened = handles.placeholder() if is_in_memory else real_files.nameless_file(os.path.dirname(file.path))
     with io.BufferedWriter(io.FileIO(opened, "w", closefd=False)) as copy:
         copy.write(contents)
         copy.truncate(file.status.st_size)

@@ -21,7 +21,8 @@ from upwell._native import (
 from upwell._worker.effects.files import (
     fresh_maps,
 )
-from upwell._worker.effects.files.handles import Handle, write_all
+from upwell._worker.effects.files.handles import Handle
+from upwell._worker.effects.files.real_files import write_all
 from upwell._worker.replay import (
     disks,
     outside,

@@ -20,7 +20,7 @@ import time
 import weakref
 import zlib
 from collections.abc import Callable
-from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, readlink, write
+from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
@@ -32,9 +32,7 @@ from upwell._native import (
     Nondeterminism,
     OwnFiles,
     Recorder,
-    birth_ns,
     inode_of,
-    memory_file,
 )
 from upwell._worker.effects.files import (
     duplicates,
@@ -44,19 +42,19 @@ from upwell._worker.effects.files import (
     maps,
     rewrites,
 )
+from upwell._worker.effects.files.real_files import RealFile, path_of, read_all, write_all
+from upwell._worker.effects.files.real_files import placeholder as placeholder
 from upwell._worker.replay import (
     checksums,
     disks,
-    logs,
     made,
     markers,
-    notices,
     outside,
     own_addresses,
     owned,
     pids,
 )
-from upwell._worker.replay.identities import FileIdentity
+from upwell._worker.replay.identities import FileIdentity, generation_of
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -76,12 +74,9 @@ UPDATED = "user.upwell.updated"
 `files/read_back.rs`."""
 _CLOSED = "user.upwell.closed"
 """An attribute of a file, with the token of a handle that has been closed since an image had it open."""
-_KEPT_BYTES = 64
-"""Of the last that were read or written. They show which file it is, where nothing else does."""
 _OUTLIVED = (None,)
 """The entry for a closing that has left a duplicate open."""
 _OTHER_USES = 7
-_CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 real_fileno = io.FileIO.fileno
 """For the engine's own use. The class's may come to be recorded."""
 SUBCLASS_USES = "_upwell_uses"
@@ -179,27 +174,6 @@ def end_call() -> None:
         _vouched_for.pop().stop_vouching()
 
 
-def placeholder(size_bytes: int = 0) -> int:
-    descriptor = memory_file("replayed")
-    ftruncate(descriptor, size_bytes)
-    return descriptor
-
-
-def nameless_file(folder: str) -> int:
-    """It takes no memory, if it can lie in that folder."""
-    with contextlib.suppress(OSError):
-        return open_for_real(folder, os.O_RDWR | os.O_TMPFILE, 0o600)
-    return placeholder()
-
-
-def path_of(descriptor: int) -> str | None:
-    """Where its file really lies now, unless that has no name."""
-    with contextlib.suppress(OSError):
-        path = readlink(procfs.link_to(descriptor))
-        return None if path.endswith(" (deleted)") and not disks.exists(path) else path
-    return None
-
-
 def is_within(path: str, top: str) -> bool:
     return (path + os.sep).startswith(top + os.sep)
 
@@ -274,26 +248,12 @@ def note_relocation(source: str, target: str) -> None:
 
 
 @with_exempted_methods
-class Handle:
+class Handle(RealFile):
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
-        self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
-        self.path: str | None = os.path.normpath(owned.find(path))
-        self.links: list[str] = []
-        self.identity: FileIdentity | None = None
-        """Of the file that it stands for. With none, that is whichever has the path."""
-        self._is_orphan = False
-        """That has not been found, so it has one with no name, as if that had been removed."""
-        self._sample = 0, b""
-        """The last bytes that it has read or written, with their position."""
-        self._last_path: str | None = None
-        """The work item has removed that, but the file may have another name."""
+        super().__init__(descriptor, path, flags, is_real=is_real)
         self.era = 0
         """In which it was last written to: see `authors.era`."""
         self.has_object = False
-        self.is_lost = False
-        """What the log says was written to it is not there, and is written again."""
-        self._lacks_contents = False
-        """It had another's, on a disk that is lost."""
         self._disk: disks.Disk | None = None
         self._known_status: os.stat_result | None = None
         """What its user was last told of the file."""
@@ -306,10 +266,7 @@ class Handle:
         """Its last append was deferred, so its position leaves out what others have appended."""
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
-        self.await_file: Callable[[], None] | None = None
-        """The file has gone, which a replay need not mind. This comes before whatever needs it all the same."""
-        self.first_inode, self.first_birth_ns = self.inode, 0
-        self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
+        self._token = token
         name = owned.first_names.get(path, path)
         self._reads, self._writes, self._others = (site_of(kind, name) for kind in ("read", "write", "use"))
         for site in token, site_of("birth", token):
@@ -317,11 +274,6 @@ class Handle:
         if markers.is_shown(path):
             for site in self._reads, self._writes, *(self._others ^ use for use in range(_OTHER_USES)):
                 Recorder.discard(site)
-        self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
-        self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        self._is_author = is_author(flags)
-        self._unsure: list[tuple[int, bytes | None]] = []
-        """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
         self._write_count = 0
         self._checksums, self._shows_pid = checksums.Checksums(token), False
@@ -340,11 +292,10 @@ class Handle:
         self._heirs: list[int] = []
         """The duplicates that are next in line."""
         self._step = _current_step()
-        self._size_bytes = fstat(descriptor).st_size
         self._read_bytes = 0
         self._kept: tuple[int, int] | None = None
         """The size and the age that the real file had when it was recorded whole."""
-        self._is_long_log = self._is_too_large = self._is_copy = self._is_superseded = False
+        self._is_long_log = self._is_too_large = False
         by_descriptor[descriptor] = self
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
@@ -517,11 +468,6 @@ class Handle:
         outside.touch(len(data), only_reads=not (self._is_writable or self._is_exposed))
         return data
 
-    def _note_sample(self, position: int, data: Any) -> None:
-        if data:
-            last = bytes(data[-_KEPT_BYTES:])
-            self._sample = position + len(data) - len(last), last
-
     def keep_input(self, room_bytes: int) -> int:
         """As the call that opened it ends. Later ones read on, and another may replace the file meanwhile. Returns
         the room that it takes."""
@@ -553,7 +499,7 @@ class Handle:
 
     def _read_again(self, entry: int | bytes | Summary, wanted_bytes: int, position: int) -> bytes:
         if isinstance(entry, int):
-            data = _read_at(self.descriptor, entry, position)
+            data = read_all(self.descriptor, entry, position)
         elif (kept := outside.fetch(entry)) is not None:
             data = kept
             if self._is_copy:
@@ -563,7 +509,7 @@ class Handle:
         else:
             assert isinstance(entry, Summary)
             self._open_real()
-            data = _read_at(self.descriptor, entry.size_bytes, position)
+            data = read_all(self.descriptor, entry.size_bytes, position)
             if not entry.matches(data):
                 self._tell()
         return data if wanted_bytes < 0 else data[:wanted_bytes]
@@ -598,7 +544,7 @@ class Handle:
             outside.touch_unrecorded()
             record(site, _sight(self.descriptor))
         else:
-            record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
+            record(site, outside.keep(read_all(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
             self._kept = None if self._is_writable else version
             rewrites.note_read(self._name)
             outside.touch(size_bytes, only_reads=not (self._is_writable or self._is_exposed))
@@ -608,7 +554,7 @@ class Handle:
             self._is_long_log = True
             if not self._is_real and self._is_over():
                 with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
-                    write_all(self.descriptor, _read_at(real.fileno(), entry, 0), 0)
+                    write_all(self.descriptor, read_all(real.fileno(), entry, 0), 0)
         elif isinstance(entry, _Sighting):
             self._is_too_large = True
             try:
@@ -657,7 +603,7 @@ class Handle:
 
     def _show_in_copies(self, data: Any, count: int, offset: int | None) -> int:
         if mapped_copies.has_any() and self.path:
-            born_ns = self.first_birth_ns or birth_ns(self.descriptor) or 0
+            born_ns = self.first_birth_ns or generation_of(self.descriptor)
             mapped_copies.write(self.path, born_ns, data[:count], self.tell() - count if offset is None else offset)
         return count
 
@@ -766,10 +712,7 @@ class Handle:
     def past_contents(self) -> bytes | None:
         """For native code that will open the file by its name: what it held the first time, if it no longer does."""
         self.fileno()
-        return _read_at(self.descriptor, fstat(self.descriptor).st_size, 0) if self._is_copy else None
-
-    def tell(self) -> int:
-        return lseek(self.descriptor, 0, os.SEEK_CUR)
+        return read_all(self.descriptor, fstat(self.descriptor).st_size, 0) if self._is_copy else None
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         is_relative_to_end = whence not in (os.SEEK_SET, os.SEEK_CUR)
@@ -1010,122 +953,10 @@ class Handle:
         close_descriptor()
         self._pass_on(heirs)
 
-    def _go_live(self, *, may_create: bool = False) -> None:
-        """What comes next is not in the log."""
-        if not self._is_writable and logs.is_apart(self._name):
-            self.path, self.identity = logs.view(self._name), None
-        if self._is_copy:
-            return self._leave_copy()
-        if self._last_path and not self._is_real and not Recorder.is_replaying():
-            self._seek_other_name()
-        if self._is_orphan and self.path and not Recorder.is_replaying():
-            self._is_real = False
-        try:
-            self._open_real(is_thorough=self._is_orphan or not (self._is_writable and Recorder.is_replaying()))
-        except FileNotFoundError:
-            if not self._is_writable or self.await_file:
-                raise
-            self._do_without_file(may_create=may_create or self._lacks_contents)
-        if self._unsure:
-            self._settle_unsure()
-
-    def _settle_unsure(self) -> None:
-        """For an author."""
-
-    def _open_real(self, *, is_thorough: bool = False) -> None:
-        if self.await_file:
-            self.await_file()
-            self.identity = None
-        if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
-            with unrecorded():
-                self._return_to(self._locate(is_thorough=is_thorough))
-
-    def _locate(self, *, is_thorough: bool) -> str:
-        """Its file, wherever that lies now. Unless it `is_thorough`, it looks only in the same folder."""
-        path, file = self.path or "", self.identity
-        if not file or file.is_at(path) or disks.is_debugging():
-            return path
-        if is_known := file.holds_near(path):
-            found = next(filter(file.is_at, self.links), None)
-            found = found or file.find_near(path, self._resembles, is_thorough=is_thorough)
-        elif not disks.exists(path) and not file.disk:  # The folders that would show that have gone too.
-            found = file.find_near(path, self._resembles, is_thorough=is_thorough)
-        else:
-            return path
-        if found or not is_known or (not self._is_writable and self._would_do(path)):
-            return found or path
-        reason = "The file that was open has been replaced" if disks.exists(path) else os.strerror(errno.ENOENT)
-        raise FileNotFoundError(errno.ENOENT, reason, self._name)
-
-    def _resembles(self, path: str) -> bool:
-        position, data = self._sample
-        with contextlib.suppress(OSError):
-            return OwnFiles.read(path, [(position, len(data))]) == [data] if data else not os.path.getsize(path)
-        return False
-
-    def _would_do(self, path: str) -> bool:
-        """For a reader. Any file would until it has read something, and then only one that may be a copy."""
-        with contextlib.suppress(OSError):
-            size_bytes = os.path.getsize(path)
-            return not (self._sample[1] or self._is_copy) or (size_bytes == self._size_bytes and self._resembles(path))
-        return False
-
-    def _return_to(self, path: str, flags: int = 0) -> None:
-        """What an author has written to a file with no name may not all have reached this one."""
-        with io.FileIO(open_for_real(path, self._flags & ~_CREATING | flags, 0o666)) as real:
-            if self._is_orphan and self._is_author:
-                position = fstat(real.fileno()).st_size
-                while piece := pread(self.descriptor, _SMALL_FILE_BYTES, position):
-                    write_all(real.fileno(), piece, position)
-                    position += len(piece)
-            self._take(real.fileno(), is_real=True)
-        # A replay has yet to come to the work item's own moves, and follows those by the names in its log.
-        if not Recorder.is_replaying():
-            self.path = path
-        self.identity, self._is_orphan = FileIdentity.of(self.descriptor, path), False
-
-    def _do_without_file(self, *, may_create: bool) -> None:
-        """It has been removed or replaced, or moved far away. A log whose name is free is begun again."""
-        path, is_replaying = self.path or "", Recorder.is_replaying()
-        is_known = self.identity and self.identity.holds_near(path)
-        may_create &= not is_known or (owned.is_log(self._flags) and not is_replaying)
-        if may_create and self._flags & _CREATING and not disks.exists(path):
-            with unrecorded(), contextlib.suppress(FileNotFoundError):
-                return self._return_to(path, os.O_CREAT)
-        if not is_known or (not self._is_author and self._is_readable):  # It would read what is not there.
-            raise FileNotFoundError(errno.ENOENT, "The file that was open has gone", self._name)
-        if not self._is_orphan:
-            with unrecorded(), io.FileIO(nameless_file(os.path.dirname(path))) as file:
-                fcntl.fcntl(file, fcntl.F_SETFL, self._flags & os.O_APPEND)
-                ftruncate(file.fileno(), self.tell() if owned.is_log(self._flags) else 0)
-                self._take(file.fileno(), is_real=True)
-        self._is_real = self._is_orphan = True
-        if not is_replaying:
-            self.path = None
-            notices.warn(path, f"has been recovered, and cannot find its open file {path}. Its writes are dropped.")
-        return None
-
-    def follow_move(self, path: str | None) -> None:
-        self._last_path = None if path or self.links else self.path
-        self.path = path or (self.links.pop() if self.links else None)
-        if self._last_path and self._is_real and find(self.descriptor) is self and fstat(self.descriptor).st_nlink:
-            self._seek_other_name()
-        if self._is_orphan and self.path and self.identity and self.identity.is_at(self.path):
-            with unrecorded():
-                self._return_to(self.path)
-
-    def _seek_other_name(self) -> None:
-        last, self._last_path = self._last_path or "", None
-        if self.identity and self.identity.holds_near(last):
-            self.path = self.identity.find_near(last, self._resembles)
-
     def needs_contents(self, *, is_alone: bool) -> bool:
         """Whether a replay could not give it all that it may go on to read, if its file were removed now."""
         is_kept = self._is_author or self._is_copy or self._kept == _version(self.descriptor)
         return self._is_readable and not (is_alone and (is_kept or self._is_exposed))
-
-    def has_nameless_file(self) -> bool:
-        return self._is_real and self.path is None and not fstat(self.descriptor).st_nlink
 
     def take_nameless(self, link: str) -> None:
         """A file that has all that was written up to here, and is given whatever follows."""
@@ -1149,24 +980,8 @@ class Handle:
         if self._is_exposed:
             self._lag()
 
-    def _require_path(self) -> None:
-        if self.path is None:
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self._name)
-
-    def _leave_copy(self) -> None:
-        """Unless the file was replaced or removed. It then stays as it was for whoever has it open."""
-        is_at_start = self.tell() == 0
-        if self._is_superseded and not is_at_start:
-            return
-        self._is_superseded = True
-        with contextlib.suppress(OSError), unrecorded():
-            self.path = self._locate(is_thorough=True) if self.path else None
-        with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
-            size_bytes = fstat(self.descriptor).st_size
-            is_rewritten = is_at_start and fstat(real.fileno()).st_ino == self.first_inode
-            is_rewritten |= birth_ns(real.fileno()) == self.first_birth_ns != 0
-            if is_rewritten or _read_at(real.fileno(), size_bytes, 0) == _read_at(self.descriptor, size_bytes, 0):
-                self._take(real.fileno(), is_real=True)
+    def _is_open(self) -> bool:
+        return find(self.descriptor) is self
 
     def _take(self, other: int, *, is_real: bool) -> None:
         lseek(other, self.tell(), os.SEEK_SET)
@@ -1191,10 +1006,6 @@ class Handle:
             outside.report_changed_file(self._name)
 
 
-def is_author(flags: int) -> bool:
-    return bool(flags & (os.O_TRUNC | os.O_EXCL)) and not flags & os.O_APPEND
-
-
 def is_regular(descriptor: int) -> bool:
     return stat.S_ISREG(fstat(descriptor).st_mode)
 
@@ -1216,19 +1027,6 @@ def _current_step() -> bytes | None:
 def _version(descriptor: int) -> tuple[int, int]:
     status = fstat(descriptor)
     return status.st_size, status.st_mtime_ns
-
-
-def _read_at(descriptor: int, size_bytes: int, position: int) -> bytes:
-    data = pread(descriptor, size_bytes, position)
-    while len(data) < size_bytes and (more := pread(descriptor, size_bytes - len(data), position + len(data))):
-        data += more
-    return data
-
-
-def write_all(descriptor: int, data: bytes, position: int) -> None:
-    done_bytes = 0
-    while done_bytes < len(data):
-        done_bytes += pwrite(descriptor, memoryview(data)[done_bytes:], position + done_bytes)
 
 
 def _sight(descriptor: int) -> _Sighting:

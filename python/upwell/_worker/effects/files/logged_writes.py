@@ -9,7 +9,8 @@ from typing import Any
 
 from upwell._core.recording import with_exempted_methods
 from upwell._worker.effects.files import handles
-from upwell._worker.effects.files.handles import Handle, _Written, write_all
+from upwell._worker.effects.files.handles import Handle, _Written
+from upwell._worker.effects.files.real_files import write_all
 from upwell._worker.replay import (
     disks,
     logs,

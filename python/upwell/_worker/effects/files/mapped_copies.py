@@ -11,8 +11,9 @@ from typing import Any
 
 from upwell._core.process import thread
 from upwell._core.recording import unrecorded
-from upwell._native import AppendRun, ProtectedMaps, Recorder, birth_ns, open_descriptors
+from upwell._native import AppendRun, ProtectedMaps, Recorder, open_descriptors
 from upwell._worker.effects.files import maps
+from upwell._worker.replay.identities import generation_of
 
 _copies: dict[int, tuple[str, int]] = {}
 """By inode, each with the path and the birth of its file."""
@@ -45,6 +46,6 @@ def catch_up() -> None:
             if region.inode in copies and region.path.startswith("/memfd:"):
                 path, born_ns = copies[region.inode]
                 with contextlib.suppress(OSError), io.FileIO(path) as file:
-                    if birth_ns(file.fileno()) == born_ns:
+                    if generation_of(file.fileno()) == born_ns:
                         maps.map_at(region.address, region.size_bytes, file, region.offset, protection=mmap.PROT_READ)
                         ProtectedMaps.note_read_map(path)

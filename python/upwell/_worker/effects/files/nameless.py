@@ -10,7 +10,7 @@ from os import fstat
 from upwell._core import procfs
 from upwell._core.recording import exempted, recall, record, site_of, unrecorded
 from upwell._native import OwnFiles
-from upwell._worker.effects.files import handles
+from upwell._worker.effects.files import handles, real_files
 from upwell._worker.effects.files.handles import Handle
 from upwell._worker.replay import disks, outside
 
@@ -52,8 +52,8 @@ def share(kept: Kept) -> None:
         if scratch := next((it for it in users if it.is_lost and it.has_nameless_file()), None):
             _give(scratch.descriptor, [it for it in users if it is not scratch])
         elif (contents := outside.fetch(entry)) is not None:
-            with unrecorded(), io.FileIO(handles.nameless_file(disks.temporary_folders()[-1])) as file:
-                handles.write_all(file.fileno(), contents, 0)
+            with unrecorded(), io.FileIO(real_files.nameless_file(disks.temporary_folders()[-1])) as file:
+                real_files.write_all(file.fileno(), contents, 0)
                 _give(file.fileno(), users)
 
 

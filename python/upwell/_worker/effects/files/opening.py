@@ -34,6 +34,7 @@ from upwell._worker.effects.files import (
     pid_names,
     questions,
     raw_files,
+    real_files,
     rewrites,
 )
 from upwell._worker.effects.files.handles import Handle
@@ -43,7 +44,7 @@ from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import contested_files, disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
-from upwell._worker.replay.identities import FileIdentity
+from upwell._worker.replay.identities import FileIdentity, generation_of
 from upwell._worker.replay.outside import Request
 
 _USES = {
@@ -73,6 +74,7 @@ class _Opened(NamedTuple):
     inode: int
     disk: disks.Disk
     born_ns: int = 0
+    """Or else its generation, from format 39 on."""
     place: str | None = None
     """Where it really lay, if its path led through a link."""
     identity: tuple[Any, ...] | None = None
@@ -132,7 +134,7 @@ def _replace_kept_openers() -> None:
 
 
 def new_handle(descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> Handle:
-    kind = authors.Author if handles.is_author(flags) else appenders.Appender if flags & os.O_ACCMODE else Handle
+    kind = authors.Author if real_files.is_author(flags) else appenders.Appender if flags & os.O_ACCMODE else Handle
     return kind(descriptor, path, flags, token, is_real=is_real)
 
 
@@ -383,11 +385,12 @@ def _describe(descriptor: int, path: str, is_change: bool) -> _Opened:
     size_bytes = (0 if path.startswith("/sys/") else status.st_size) if handles.is_regular(descriptor) else None
     if size_bytes is None or path.startswith(("/proc/", "/sys/")):
         return _Opened(token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else ())
-    place = handles.path_of(descriptor) or path
+    place = real_files.path_of(descriptor) or path
     file = FileIdentity.of(descriptor, place)
+    generation = file.born_ns or generation_of(descriptor)
     other = None if place == os.path.normpath(path) else place
     return _Opened(
-        token, size_bytes, file.inode, file.disk if is_change else (), file.born_ns, other, tuple(file), authors.era()
+        token, size_bytes, file.inode, file.disk if is_change else (), generation, other, tuple(file), authors.era()
     )
 
 
