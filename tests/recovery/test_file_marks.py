@@ -50,3 +50,16 @@ def test_a_copy_of_a_log_has_been_given_nothing(own_file):
         progress.Progress(file, attribute, "").note_beginning(0, 7, 0)
         os.setxattr(copy, attribute, os.getxattr(own_file, attribute))
         assert [progress.Progress(it, attribute, "").has_any() for it in (file, other)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("entry", "within", "is_hidden"),
+    [
+        ("runs/.best.upwell-0123abcd-4567ef01/weights", "", True),
+        ("runs/.best.upwell-0123abcd/weights", "runs/.best.upwell-0123abcd", False),
+        ("runs/.upwell-0123abcd", "", True),
+        ("runs/best", "", False),
+    ],
+)
+def test_no_listing_goes_into_what_is_set_aside(entry, within, is_hidden):
+    assert owned.is_hidden(entry, within) == is_hidden

@@ -169,6 +169,17 @@ def refs() -> list[ObjectRef[bytes]]:
     return [link.ref for link in _chain.links] + logs.refs() if _chain else []
 
 
+def may_be_ahead() -> bool:
+    """Whether an actor's files may have the changes of calls that it has yet to replay. A checkpoint would carry those
+    to another disk, where they would be made a second time."""
+    if not volumes.may_have_more or OwnFiles.is_empty():
+        return False
+    with unrecorded(), native_reads.unseen():
+        mounts = disks.mounts().items()
+        kept = {it: disk if _is_private(it, disk) and not volumes.is_rebuilt(disk) else () for it, disk in mounts}
+        return any(disks.disk_among(kept, path) for path, _ in OwnFiles.paths())
+
+
 def save() -> Saved | None:
     global _chain, _mounts, _inodes, _stay
     with unrecorded(), native_reads.unseen():
@@ -361,7 +372,7 @@ class _Restore:
             within = os.path.join(folder, "*")
             if disks.is_folder(folder) and self._is_on_another_disk(within):
                 for path in {os.path.join(folder, name) for name in _names_in(folder)} - in_use:
-                    if not owned.is_hidden(path) and self._is_all_its_own(path):
+                    if not owned.is_hidden(path, folder) and self._is_all_its_own(path):
                         owned.set_aside(path, self._saved.work_item, self._listing)
 
     def _is_on_another_disk(self, path: str) -> bool:

@@ -33,7 +33,7 @@ _MAKER = "user.upwell.maker"
 _MAX_STEM_BYTES = 200
 _MAX_FOLDERS = 4096
 _MARKED_LINKS = 17
-_HIDDEN = re.compile(r"(^|/)(\.[^/]+)?\.upwell-[0-9a-f-]{8,}" + f"({'|'.join(JOURNAL_SUFFIXES)})?$")
+_HIDDEN = re.compile(r"(^|/)(\.[^/]+)?\.upwell-[0-9a-f-]{8,}" + f"({'|'.join(JOURNAL_SUFFIXES)})?(?=/|$)")
 
 rebuilt: set[str] = set()
 displaced: dict[str, str] = {}
@@ -481,7 +481,7 @@ def _all_within(path: str) -> Iterator[str]:
 
 def is_all_marked(path: str, work_item: str) -> bool:
     """A folder has room for the marks of only a few of its symbolic links."""
-    within = (it for it in _all_within(path) if it == path or not (is_hidden(it) or os.path.islink(it)))
+    within = (it for it in _all_within(path) if it == path or not (is_hidden(it, path) or os.path.islink(it)))
     return all(is_marked(it, work_item) for it in within)
 
 
@@ -642,10 +642,11 @@ def _journals_of(path: str) -> list[str]:
     return [path + suffix for suffix in JOURNAL_SUFFIXES if os.path.isfile(path + suffix) and may_be_database(path)]
 
 
-def is_hidden(entry: Any) -> bool:
-    """Whether a recovery has put it in its folder, so that no listing is to show it."""
+def is_hidden(entry: Any, within: Any = "") -> bool:
+    """Whether a recovery has put it, or a folder that it lies in, where it is. No listing is to show it, unless that
+    is `within` the folder."""
     name = os.fsdecode(entry)
-    return ".upwell-" in name and _HIDDEN.search(name) is not None
+    return ".upwell-" in name and _HIDDEN.search(name.removeprefix(os.fsdecode(within))) is not None
 
 
 def _discard(hidden: str) -> None:

@@ -19,6 +19,7 @@ from collections.abc import Iterable
 from pathlib import PurePath
 from typing import NamedTuple
 
+from upwell._core.process import process, thread
 from upwell._native import OwnFiles
 from upwell._worker.replay import disks, entropy, rebuilding
 
@@ -54,7 +55,7 @@ class Stay(NamedTuple):
 
 
 may_have_more = False
-"""The actor's latest call had been answered before, so the next may have logged changes too."""
+"""The actor has had no new call since its recovery, so the next may have logged changes."""
 _volumes: dict[disks.Disk, _Volume] = {}
 _known: set[bytes] = set()
 _written: set[disks.Disk] = set()
@@ -118,11 +119,14 @@ def take_news() -> bool:
 
 
 def save(mounts: dict[str, disks.Disk], folders: tuple[str, ...]) -> Stay:
-    return Stay(mounts, folders, frozenset(_known), tuple(_written) if may_have_more else ())
+    is_amid_replay = may_have_more and (thread.run is None or thread.run.finished)
+    return Stay(mounts, folders, frozenset(_known), tuple(_written) if is_amid_replay else ())
 
 
 def resume(stay: Stay, work_item: str) -> None:
     """In a process that has been restored."""
+    global may_have_more
+    may_have_more = process.actor is not None
     reset()
     _known.update(stay.stamps)
     for point, here in disks.mounts().items():

@@ -93,6 +93,7 @@ class ActorInstance:
         self.asks_who_it_is = identities.asks_for_any(self.cls)
         self.resources = order.resources
         self.recovered = isinstance(order, Restore) or order.replaying or order.finished
+        volumes.may_have_more = self.recovered
         self.driver = order.driver
         self.checkpointer = checkpointer
         self._loaded = loaded

@@ -33,6 +33,7 @@ from upwell._native import (
 from upwell._remote.extras import CallOptions
 from upwell._remote.interface import ActorExit
 from upwell._worker import drill
+from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
 from upwell._worker.checkpoint.pickle import actor_state
@@ -149,6 +150,8 @@ class Worker:
         return self._task_context.is_cancelled(run.id) and not actor.has_begun_before(run.id)
 
     def _checkpoint(self, actor: ActorInstance, order: Checkpoint) -> None:
+        if own_files.may_be_ahead():
+            return self._session.checkpoint(None)
         actor.look_for_gpu()
         state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:

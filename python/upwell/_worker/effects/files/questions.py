@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import glob
 import os
+import re
 import shutil
 import stat
 import sys
@@ -151,7 +152,8 @@ def _is_there(ask: Callable[[], bool], path: str) -> bool:
 def _list_visible(ask: Callable[[], Any], pattern: str, given: Any, followed: Any) -> list[Any]:
     """Paths begin as they were `given`, though the folder may be displaced."""
     lost_folders.require(pattern)
-    entries = [entry for entry in ask() if not owned.is_hidden(entry)]
+    within = re.split(r"[*?[]", os.fsdecode(followed))[0] if ".upwell-" in str(followed) else ""
+    entries = [entry for entry in ask() if not owned.is_hidden(entry, within)]
     return entries if given is followed else [owned.unfollow(entry, given) for entry in entries]
 
 
