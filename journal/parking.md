@@ -18,7 +18,9 @@ Now each node says where it will listen (`upwell node --gather`), and none start
 
 **The time limit.** Slurm requeues a preempted job by itself, but not one whose time is up, and by then that cannot be told from `scancel`. So the first machine asks how long is left, and calls `scontrol requeue` 30 s ahead.
 
-**What was run.** `tests/test_parking.py` takes a job through allocations of 2, 5, 1 and 4 machines, which end by SIGTERM and SIGKILL. It also takes `examples/ppo` through a dead node, a lost machine, a preemption onto fewer machines, and bugs planted in the learner and in the script, and finds each fragment learnt once and each point logged once. That has passed once from a wheel too, outside the checkout.
+**The end.** The data goes only after a success, once [no work is left and the output is synced](bugs/O7058-slurm-resume-drops-a-jobs-last-tasks.md). Busy actors get two minutes. The cluster's default of an hour would keep the allocation for a simulator that loops, and since each requeue begins that time again, a shorter time limit would be met for ever.
+
+**What was run.** `tests/deployment/test_slurm.py` takes `examples/ppo` through six ends under a real Slurm, each time with a new `TMPDIR`: a preemption with and without a grace time, USR1, the time limit, `scancel`, and SIGKILL. `tests/test_parking.py` takes a job through allocations of 2, 5, 1 and 4 machines, which end by SIGTERM and SIGKILL. It also takes `examples/ppo` through a dead node, a lost machine, a preemption onto fewer machines, and bugs planted in the learner and in the script, and finds each fragment learnt once and each point logged once. That has passed once from a wheel too, outside the checkout.
 Two runs of eight allocations each, of 1 to 6 machines, were also killed at random as they started or just as a spare node had drained, and both were exact.
 `tests/deployment/test_slurm.py` has Slurm 22.05 preempt a job onto other hosts, which then meets its time limit.
 The PPO run was also made by hand under that Slurm, from a wheel: a host's processes were killed, `sbatch --requeue` moved it from three hosts to the two others, and both bugs were mended. It was exact, and its score rose from 9 to 1,000.

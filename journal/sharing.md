@@ -60,4 +60,4 @@ A task with `get(timeout=20)` on a parked actor raised, and so parking ended its
 
 Now all count from 30 s after the job has gone on. To know when its last actor is back would take a poll of every shard, and was not built. So a restore that takes longer can still outlast a timeout, as after a death, and in those 30 s a `wait(timeout=0.1)` for something that never comes holds up its caller. A timeout of 0 only asks how things stand, and is answered at once.
 
-**Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.
+**Not done.** A claim is not packed into nodes, so a job may be admitted whose actor fits on none. It then [has only less urgent jobs yield](bugs/O7608-urgent-jobs-claim-lies-in-pieces.md). There are no quotas, and anyone with the key may give any priority.

@@ -257,7 +257,7 @@ fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
             Some("the job is being parked, to make room for a more urgent one\n")
         }
         (Standing::Running, Standing::Yielded { .. }) => {
-            Some("the job is being parked, since it and another each hold what the other waits for\n")
+            Some("the job is being parked, since it and another each hold what the other waits for, or to make room\n")
         }
         (former, Standing::Running) if former.is_parked() => Some("the job goes on\n"),
         (former, Standing::Unparkable) if former.is_parked() => {

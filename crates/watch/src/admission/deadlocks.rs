@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::jobs::{Asker, Request, Standing};
 use upwell_protocol::{CallerId, NodeInfo, Resources};
 
-use super::{Scene, has_enough};
+use super::{Claimant, Scene, has_enough, of_kinds};
 
 /// A node that takes work, and what each program has of it for good.
 pub(super) struct Site {
@@ -34,21 +34,46 @@ impl Scene {
         by_seniority.sort_by_key(|it| (self.may_yield(*it), Reverse(self.priority_of(*it)), self.unended.get(it)));
         for (rank, &holder) in by_seniority.iter().enumerate() {
             let juniors = Vec::from_iter(by_seniority[rank + 1..].iter().copied().filter(|it| self.may_yield(*it)));
-            let mut staying = &stuck - &BTreeSet::from_iter(juniors.iter().copied());
+            let staying = &stuck - &BTreeSet::from_iter(juniors.iter().copied());
             let is_helped = |it: &&&Request| it.driver == holder && !self.fits(it, &stuck) && self.fits(it, &staying);
             let Some(request) = requests.iter().find(is_helped) else { continue };
-            let mut yielding = Vec::new();
-            for job in juniors {
-                staying.insert(job);
-                if !self.fits(request, &staying) {
-                    staying.remove(&job);
-                    yielding.push(job);
-                }
-            }
-            let room = self.room_beside(|it| it == holder || yielding.contains(&it));
-            return yielding.iter().map(|job| (*job, Standing::Yielded { holder, room })).collect();
+            return self.make_way(request, staying, juniors);
         }
-        Vec::new()
+        requests.iter().find_map(|it| self.gather_claim(it)).unwrap_or_default()
+    }
+
+    /// A claim is only a sum. If less urgent jobs have left it in pieces that are too small, they yield.
+    fn gather_claim(&self, request: &Request) -> Option<Vec<(CallerId, Standing)>> {
+        let asker = self.claimant(request.driver)?;
+        let mut needs = self.held(asker);
+        request.bundles.iter().for_each(|bundle| needs.add(&bundle.resources));
+        let holders = BTreeSet::from_iter(self.holdings.keys().flatten().copied());
+        let is_junior = |it: &&Claimant| it.claim.priority < asker.claim.priority && self.can_make_way(it.driver);
+        let juniors = self.claimants.iter().filter(is_junior).map(|it| it.driver).filter(|it| self.may_yield(*it));
+        let juniors = Vec::from_iter(juniors);
+        let staying = &holders - &BTreeSet::from_iter(juniors.iter().copied());
+        let is_claimed = has_enough(&asker.claim.resources, &of_kinds(&needs, &asker.claim.resources));
+        (is_claimed && !self.fits(request, &holders) && self.fits(request, &staying))
+            .then(|| self.make_way(request, staying, juniors))
+    }
+
+    /// As few of the `juniors` as will do, and the last first.
+    fn make_way(
+        &self,
+        request: &Request,
+        mut staying: BTreeSet<CallerId>,
+        juniors: Vec<CallerId>,
+    ) -> Vec<(CallerId, Standing)> {
+        let (holder, mut yielding) = (request.driver, Vec::new());
+        for job in juniors {
+            staying.insert(job);
+            if !self.fits(request, &staying) {
+                staying.remove(&job);
+                yielding.push(job);
+            }
+        }
+        let room = self.room_beside(|it| it == holder || yielding.contains(&it));
+        yielding.iter().map(|job| (*job, Standing::Yielded { holder, room })).collect()
     }
 
     /// Whether a job that has yielded would only be in the way again.

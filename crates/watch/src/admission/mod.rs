@@ -220,7 +220,10 @@ impl Scene {
             let reason = if let Some(Standing::Yielded { holder, room }) = job.map(|it| it.standing)
                 && self.is_still_behind(holder, room)
             {
-                format!("behind {}, since each held what the other waited for", self.name(Some(holder)))
+                format!(
+                    "behind {}, since each held what the other waited for, or to make room",
+                    self.name(Some(holder))
+                )
             } else if !has_enough(&self.capacity, needs) {
                 format!("until the cluster has {needs}; it has {}", of_kinds(&self.capacity, needs))
             } else if !has_enough(&claimable, needs) {

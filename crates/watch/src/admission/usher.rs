@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::{thread, time::Duration};
 
-use upwell_protocol::jobs::{Asker, JobQuery, Request, Standing};
+use upwell_protocol::jobs::{Asker, JobQuery, Listing, Request, Standing};
 use upwell_protocol::{CallerId, Command, NodeId, TaskId, View};
 
 use super::Scene;
@@ -63,22 +63,29 @@ pub fn usher(mut line: Line, socket: &str, node: NodeId) {
         if period.is_multiple_of(DEADLOCK_PERIODS) {
             let earlier = std::mem::take(&mut suspects);
             if is_so(JobQuery::HasUnended) {
-                suspects = end_deadlock(&mut line, node, &earlier, &mut patience).unwrap_or_default();
+                suspects =
+                    end_deadlock(&mut line, node, has_claims(socket), &earlier, &mut patience).unwrap_or_default();
             }
         }
     }
+}
+
+fn has_claims(socket: &str) -> bool {
+    let listing = line::ask_of_local_jobs::<Listing>(socket, JobQuery::List).unwrap_or_default();
+    listing.jobs.iter().any(|job| job.ending.is_none() && job.turn.is_some())
 }
 
 /// Parks those of this node's jobs that were found to be in the way `earlier` too. Returns all that are so now.
 fn end_deadlock(
     line: &mut Line,
     node: NodeId,
+    has_claims: bool,
     earlier: &[CallerId],
     patience: &mut Patience,
 ) -> Result<Vec<CallerId>, Error> {
     let (view, requests) = (line.view()?, requests(line)?);
     let mut askers = requests.iter().filter(|it| it.asker == Asker::Program).map(|it| it.driver);
-    if askers.next().is_none_or(|first| askers.all(|it| it == first)) {
+    if askers.next().is_none_or(|first| !has_claims && askers.all(|it| it == first)) {
         return Ok(Vec::new());
     }
     let mut scene = Scene::of(line)?;
