@@ -4,6 +4,6 @@
 
 **Cause.** A replay skipped the command, and did not write what that had printed. So the stream was shorter, and the job's shard took as many new bytes for repeats.
 
-**Fix.** The command's record has what the script's streams were given while it ran, up to 16 MB of each, and the replay writes that at the same offsets. [How output is kept exactly](../exact-output.md).
+**Fix.** The command's record has what the script's streams were given while it ran, up to 16 MB of each, and the replay writes that again. [How output is kept exactly](../exact-output.md).
 
 **Test.** `tests/bugs/jobs/job_loses_its_output_after_a_command.py`. `tests/test_job_output.py` has the other sorts of code.

@@ -44,6 +44,12 @@ impl Series {
         self.labels.iter().find(|(key, _)| key == Self::SETTER).map(|(_, actor)| actor.as_str())
     }
 
+    pub fn set_by(self, setter: String) -> Self {
+        let mut series = self.without_setter();
+        series.labels.push((Self::SETTER.into(), setter));
+        series
+    }
+
     pub fn without_setter(mut self) -> Self {
         self.labels.retain(|(key, _)| key != Self::SETTER);
         self

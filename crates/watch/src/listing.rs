@@ -84,6 +84,7 @@ pub struct WorkRow {
     pub state: &'static str,
     pub why: String,
     pub has_savepoint: bool,
+    pub is_call: bool,
     #[serde(flatten)]
     pub actor: Option<ActorColumns>,
 }
@@ -185,7 +186,17 @@ impl WorkRow {
         let (id, label, node, driver) =
             (work_item.id.to_string(), work_item.label.clone(), node.to_string(), work_item.driver.to_string());
         let (state, why) = (words::state(&work_item.state), words::why(work_item, view));
-        WorkRow { id, label, node, driver, state, why, has_savepoint: work_item.has_savepoint, actor }
+        WorkRow {
+            id,
+            label,
+            node,
+            driver,
+            state,
+            why,
+            has_savepoint: work_item.has_savepoint,
+            is_call: work_item.callee.is_some(),
+            actor,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import array
+import collections
 import contextlib
 import ctypes
 import fcntl
@@ -53,7 +54,7 @@ _SPOOLING_S, _TICK_S = 1.0, 0.0005
 
 
 class Stretch(NamedTuple):
-    """What a stream was given while a command ran. A replay that skips the command must come to the same offset."""
+    """What a stream was given while a command ran. A replay that skips the command writes it again."""
 
     start: int
     lost_bytes: int
@@ -210,11 +211,12 @@ class _Stream:
 
     def repeat(self, stretch: Stretch) -> None:
         """The script's own writes meanwhile are among those bytes, and it has made them again."""
-        start, data = stretch.start, b"\n" * stretch.lost_bytes + stretch.data
-        written_bytes = max(0, self.position() - start)
-        os.pwrite(self.file, data[:written_bytes], start)
+        own = collections.Counter(self.read(stretch.start, self.position()).splitlines(keepends=True))
         with open(procfs.link_to(self.pipe), "wb") as pipe:
-            pipe.write(data[written_bytes:])
+            pipe.write(b"\n" * stretch.lost_bytes)
+            for line in stretch.data.splitlines(keepends=True):
+                own[line] -= 1
+                pipe.write(line if own[line] < 0 else b"")
 
 
 class _InOutputSnapshots:

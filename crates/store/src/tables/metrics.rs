@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::metrics::{Change, Measures, MetricKind, Number, Reading, Series};
-use upwell_protocol::{CallerId, ShardId, TaskId};
+use upwell_protocol::{CallerId, ObjectId, ShardId, TaskId};
 
 use super::delivery::Delivery;
 use super::per_step::PerStep;
 use super::record::ShardMessage;
+use super::work_items::WorkItems;
 use super::{Tables, WorkItem};
 
 /// A program may make up labels without end. Beyond this, the tenth that have been idle longest are forgotten.
@@ -55,16 +56,30 @@ impl Metrics {
         self.series.extend(gauges);
     }
 
+    /// The actors that have ended come to share one value of each gauge.
+    fn merge_ended(&mut self, shard: ShardId, work_items: &WorkItems) {
+        let has_ended = |actor: ObjectId| work_items.get(&actor.task).is_none_or(WorkItem::is_dead);
+        let is_of_ended = |series: &Series| series.setter().and_then(|it| it.parse().ok()).is_some_and(has_ended);
+        for ((driver, series), kept) in Vec::from_iter(self.series.extract_if(.., |(_, series), _| is_of_ended(series)))
+        {
+            let sum = self.series.entry((driver, series.set_by(shard.home().to_string()))).or_default();
+            *sum =
+                Kept { value: (sum.value.get() + kept.value.get()).into(), at_ms: sum.at_ms.max(kept.at_ms), ..kept };
+        }
+    }
+
+    /// Actors' gauges go first, since a gauge is right again once it is set, and a counter never.
     fn forget_idlest(&mut self) {
-        let mut idlest: Vec<_> = self.series.iter().map(|(key, kept)| (kept.at_ms, key.clone())).collect();
+        let rank = |(key, kept): (&(CallerId, Series), &Kept)| (key.1.setter().is_none(), kept.at_ms, key.clone());
+        let mut idlest: Vec<_> = self.series.iter().map(rank).collect();
         idlest.sort_unstable();
-        idlest.into_iter().take(MAX_SERIES / 10).for_each(|(_, key)| drop(self.series.remove(&key)));
+        idlest.into_iter().take(MAX_SERIES / 10).for_each(|(.., key)| drop(self.series.remove(&key)));
     }
 }
 
 /// `work_item` is set if the step is open.
 pub(super) fn add(tables: &mut Tables, driver: CallerId, work_item: Option<TaskId>, measures: Measures) {
-    let Tables { metrics, work_items, .. } = tables;
+    let Tables { metrics, work_items, shard, .. } = tables;
     let (Measures { at_ms, step, changes }, mut of_no_step) = (measures, Counted::default());
     let counted = match work_item.zip(step) {
         Some((work_item, (step, updates))) => {
@@ -85,7 +100,10 @@ pub(super) fn add(tables: &mut Tables, driver: CallerId, work_item: Option<TaskI
         *kept = Kept { help, value, at_ms };
     }
     if metrics.series.len() > MAX_SERIES {
-        metrics.forget_idlest();
+        metrics.merge_ended(*shard, work_items);
+        if metrics.series.len() > MAX_SERIES - MAX_SERIES / 10 {
+            metrics.forget_idlest();
+        }
     }
 }
 

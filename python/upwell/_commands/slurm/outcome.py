@@ -10,6 +10,8 @@ from typing import Any, NamedTuple
 
 from upwell._native import listing
 
+LINGER_S = 120
+"""For calls to actors. One that loops would otherwise keep the allocation."""
 _GAP_S = 0.3
 _QUIET_ROUNDS = 3
 """What is on its way between two nodes is seen at neither."""
@@ -47,14 +49,15 @@ def is_listed(address: str, name: str) -> bool | None:
     return None
 
 
-def _has_work(address: str, row: dict[str, Any]) -> bool:
+def _has_work(address: str, row: dict[str, Any], *, counts_calls: bool) -> bool:
     """A detached actor would keep the allocation for ever, and so would those of a driver that is left running."""
     if row.get("owner") and row["exit_status"] is None:
         return True
     if not any(it["running"] + it["waiting"] for it in row.get("functions", ())):
         return False
     kinds = ["tasks", "actors"] if row["owner"] else ["tasks"]
-    return any(it["state"] != "dead" for things in kinds for it in _rows(address, things, row["driver"]))
+    work = (it for things in kinds for it in _rows(address, things, row["driver"]))
+    return any(it["state"] != "dead" and (counts_calls or not it["is_call"]) for it in work)
 
 
 def await_outcome(address: str, name: str) -> Outcome:
@@ -63,7 +66,9 @@ def await_outcome(address: str, name: str) -> Outcome:
     while True:
         try:
             rows = _rows(address, "jobs")
-            is_busy = any(_has_work(address, row) for row in rows)
+            ends_s = [row["ended_s"] for row in rows if row.get("owner") and row["ended_s"]]
+            counts_calls = time.time() < max(ends_s, default=0) + LINGER_S
+            is_busy = any(_has_work(address, row, counts_calls=counts_calls) for row in rows)
         except _Unknown:
             quiet_rounds = 0
         else:

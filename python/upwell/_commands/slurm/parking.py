@@ -27,8 +27,6 @@ T = TypeVar("T")
 
 PARKED = os.EX_TEMPFAIL
 _SPARE_STORE_BYTES = 256 << 20
-_LINGER_S = 120
-"""A simulator that loops would otherwise keep the allocation for as long as results are retained."""
 _CALL = "gathering at "
 """In the notice, ahead of the first node's address: the others are to say where they will listen."""
 
@@ -248,7 +246,7 @@ def _see_through(run: Run, address: str, name: str, options: Options, script: li
                 address,
                 "--name",
                 name,
-                f"--linger-s={_LINGER_S}",
+                f"--linger-s={outcome.LINGER_S}",
                 *["--pause-on-error"] * options.pause_on_error,
             )
             if _upwell("submit", *flags, *script, stdout=subprocess.DEVNULL).wait():
