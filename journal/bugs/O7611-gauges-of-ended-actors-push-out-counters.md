@@ -4,6 +4,6 @@
 
 **Cause.** Since gauges are summed, each actor that ever set one had a series of its own, and those pushed out idle counters.
 
-**Fix.** At a shard's limit the values of ended actors are merged first. If that is not enough, actors' gauges go ahead of anything else.
+**Fix.** At a shard's limit the values of ended actors are merged first. If that is not enough, actors' gauges go ahead of anything else. The tester's program dropped its handles, and the script's history kept all 210 actors alive: its counter is now right, and its gauge lacks the 1,000 series beyond the limit. The test ends half of them, and checks both.
 
 **Test.** `tests/bugs/jobs/gauges_of_ended_actors_push_out_counters.py`.

@@ -20,8 +20,10 @@ class Trial:
 
 Counter("samples").inc(100)
 time.sleep(1)
-for _ in range(int(sys.argv[1])):
-    upwell.get(Trial.remote().run.remote())
+for number in range(int(sys.argv[1])):
+    upwell.get((trial := Trial.remote()).run.remote())
+    if number % 2:
+        upwell.kill(trial)
 Counter("samples").inc()
 """
 
