@@ -44,7 +44,7 @@ struct Options {
     /// Let most programs run ahead of the log.
     #[arg(long, group = "faults")]
     run_ahead: bool,
-    /// Let workers run ahead of the log, behind their output gates.
+    /// Always let workers run ahead of the log, and now and then add output snapshots, appends or such programs.
     #[arg(long, group = "faults")]
     gates: bool,
     /// In place of the usual faults, cut all power. A machine never returns, or a disk is old, or both.

@@ -5,56 +5,7 @@ Each task counts a command's 100 lines. The commands handle the signal and exit 
 error are saved. Each should be run again. In the control the workers have their signals first.
 """
 
-import contextlib
+from harness import run
+from tools.slow_shutdown import shut_down_under
 
-from harness import *
-from harness import _kill_all, _pids
-from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy as Near
-
-KINDS = ["exits 0", "exits 1"]
-COUNT = """
-import pathlib, signal, sys, time
-kind = sys.argv[1]
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(int(kind[-1])))
-for number in range(100):
-    print(number, flush=True)
-    time.sleep(0.15)
-    if number == 5:
-        pathlib.Path(sys.argv[0]).with_name(kind).touch()
-"""
-
-
-@ray.remote(num_cpus=0)
-def count_lines(script, kind):
-    command = [sys.executable, script, kind]
-    return len(subprocess.check_output(command).split())
-
-
-def outcome(ref):
-    try:
-        return get(ref, 80)
-    except ray.exceptions.RayTaskError as error:
-        return type(error.cause).__name__
-
-
-def main():
-    start(3, 2)
-    victim = next(it for it in _pids if it != ray.get_runtime_context().get_node_id())
-    (script := Path(new_scratch(), "count.py")).write_text(COUNT)
-    refs = [count_lines.options(scheduling_strategy=Near(victim, True)).remote(str(script), it) for it in KINDS]
-    assert until(lambda: all(script.with_name(it).exists() for it in KINDS), 60)
-    node = psutil.Process(_pids[victim])
-    workers = [worker for server in node.children() for worker in server.children()]
-    children = [child for worker in workers for child in worker.children(recursive=True)]
-    groups = [children, [*workers, *node.children(), node]]
-    for group in groups[::-1] if CONTROL else groups:
-        for process in group:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.terminate()
-        time.sleep(0.6)
-    time.sleep(3)
-    _kill_all(groups[0] + groups[1])
-    return differs(dict(zip(KINDS, map(outcome, refs), strict=True)), dict.fromkeys(KINDS, 100))
-
-
-run(main)
+run(lambda: shut_down_under(["exits 0", "exits 1"]))
