@@ -6,6 +6,6 @@
 
 **Fix.** Where there are spot machines, a steady node hands over only while two other steady machines are left. Otherwise it waits, as when too few are left, and exits with its disk whole.
 
-**Left.** Steady nodes that are killed slowly, one by one, count as deaths, and are replaced by what there is.
+**Left.** Steady nodes that end seconds apart count as deaths, and are replaced by what there is ([S7215](S7215-stopping-nodes-one-by-one-leaves-the-votes-on-spot.md)).
 
 **Test.** `tests/bugs/membership/stopping_every_node_leaves_all_on_spot.py`.
