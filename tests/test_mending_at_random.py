@@ -84,6 +84,7 @@ PARTS = [
         (("{\n", "{\n    'c': lambda x: 0,\n"), ("x: x,", "x: 2 * x,")),
         "self.t@@ = T@@['a']",
     ),
+    # What these have given is kept.
     Part(1, f"import functools\n@functools.cache\n{BODY}", "f@@(x % 2)"),
     Part(1, f"{BODY}V@@ = f@@(1)\n", "x + V@@"),
     Part(1, BODY, "x + self.v@@", constructor="self.v@@ = f@@(1)"),
@@ -147,7 +148,7 @@ PLAIN_RAY = """
 
 
 def project_of(seed):
-    """Its files before and after, and whether the edit is of a function's body alone."""
+    """Its files before and after, and whether the edit is of the body of a function whose old results nothing keeps."""
     draw = random.Random(seed)
     parts = draw.choices(PARTS, [it.weight for it in PARTS], k=draw.randint(2, 4))
     home, place = draw.choice(["train.py", "workers.py"]), draw.choice(["script", "task", "learner"])
@@ -181,7 +182,7 @@ def project_of(seed):
             }
         return texts
 
-    return rendered(is_edited=False), rendered(is_edited=True), is_body
+    return rendered(is_edited=False), rendered(is_edited=True), is_body and bool(parts[chosen].edits)
 
 
 def mended(files):
@@ -233,5 +234,5 @@ def test_a_random_edit_is_refused_or_does_what_plain_python_would(own_cluster, t
     with ThreadPoolExecutor(4) as pool:
         accepted = list(pool.map(lambda it: is_accepted(own_cluster, tmp_path / str(it), it), range(1, COUNT + 1)))
     of_bodies = [it for seed, it in enumerate(accepted, 1) if project_of(seed)[2]]
-    print(f"{sum(accepted)} of {COUNT} edits were accepted, and {sum(of_bodies)} of {len(of_bodies)} of a body alone")
-    assert len(of_bodies) - sum(of_bodies) <= -(-len(of_bodies) // 10)
+    print(f"{sum(accepted)} of {COUNT} edits were accepted, and {sum(of_bodies)} of {len(of_bodies)} of a plain body")
+    assert all(of_bodies)

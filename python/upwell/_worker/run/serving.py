@@ -227,6 +227,7 @@ class Worker:
             if kind == "task" and not CallOptions.decode(run.call_options).max_calls:
                 self._task_context.retire()
         results: list[Outgoing | Failure]
+        find: Callable[[], Any] | None = None
         try:
             failed = None
             if needed or type(args) is not bytes:
@@ -242,10 +243,11 @@ class Worker:
                 else:
                     function = actor.begin_call(run, label)
                     if process.mender:
+                        find = functools.partial(actor.method, label)  # An edit may override it.
                         if actor.midway is not None:
                             args, *needed = actor.midway.arguments
                             opened = label, returns, args, needed
-                            function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                            find = process.mender.resuming(run, functools.partial(actor.go_on, label), find)
                         actor.marks.arguments = args, *needed
                     elif actor.midway is not None:
                         function, args = actor.go_on, pickle.dumps((label,))
@@ -263,7 +265,7 @@ class Worker:
                     digest_of = nondeterminism.shim_for(run, results) if actor else None
                 else:
                     task_run = self._prepare(run, opened, function, begin)
-                    results, digest_of = complete(task_run.perform(lambda: function))
+                    results, digest_of = complete(task_run.perform(find or (lambda: function)))
                     checkpoint = task_run.checkpoint
         except SystemExit:
             self._output.finish_lines()

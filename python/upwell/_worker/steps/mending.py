@@ -88,10 +88,10 @@ class Mender:
         else:
             self._heed(heeded)
 
-    def resuming(self, run: Run, rest: Callable[[], T], method: Callable[..., T]) -> Callable[..., T]:
+    def resuming(self, run: Run, rest: Callable[[], Any], find_method: Callable[[], Any]) -> Callable[[], Any]:
         """For a call that goes on from a savepoint in a pickle. After a pause it begins again, as any does."""
-        self._begun, rests = run, [rest]
-        return lambda *args, **keywords: rests.pop()() if rests else perform(method, args, keywords)
+        self._begun, first = run, [lambda *_, **__: rest()]
+        return lambda: first.pop() if first else find_method()
 
     def begin(self, run: Run) -> None:
         if self._begun is run:
@@ -330,11 +330,6 @@ class Mender:
 
     def _warn(self, text: str) -> None:
         self._session.warn_once(self._driver, f"omitted:{self.heeded}:{site_of(text)}", text)
-
-
-def perform(method: Callable[..., T], args: Any, keywords: Any) -> T:
-    """A savepoint knows a method's caller by this name."""
-    return method(*args, **keywords)
 
 
 def waiting_steps(notes: Notes, session: Session, answers: int) -> dict[str, str]:

@@ -15,6 +15,8 @@ Function = ast.FunctionDef | ast.AsyncFunctionDef
 Definition = Function | ast.ClassDef
 Scope = Definition | ast.Module
 _ENGINES = "ray", "upwell"
+_NAMING = re.compile(rb"""\bfrom [\w.]+ import \([^)]*|\b(?:from [\w.]+ )?import (?:\\\n|.)*|["'][\w.:/]+["']""")
+"""Where a file may name a module."""
 
 
 class File:
@@ -68,24 +70,38 @@ class Sources:
         return self._files[path]
 
     def matching(self, pattern: str) -> Iterator[str]:
-        """Less the files that no other names, which are programs of their own."""
+        """Of the files that the script imports, however indirectly. A folder may have other programs too."""
         search = re.compile(pattern.encode()).search
-        return (path for path, text in self.texts.items() if search(text) and self._is_named(path))
+        return (path for path in self._imported if search(self.texts[path]))
 
     def nodes_named(self, word: str, own: str) -> Iterator[tuple[File, ast.AST]]:
-        for path in dict.fromkeys([own, *self.matching(re.escape(word))]):
-            yield from ((self[path], node) for node in self[path].by_word.get(word, ()))
+        """A class of any file may have been loaded by a name among the job's settings, and then so may a function."""
+        for path in dict.fromkeys([own, *(it for it, text in self.texts.items() if word.encode() in text)]):
+            kinds = (
+                Scope
+                if path == own or path in self._imported
+                else Definition
+                if self._imports_by_name
+                else ast.ClassDef
+            )
+            nodes = self[path].by_word.get(word, ())
+            yield from ((self[path], it) for it in nodes if any(isinstance(each, kinds) for each in scopes_of(it)))
 
-    def _is_named(self, path: str) -> bool:
-        word = module_name_of(path).encode()
-        others = (text for other, text in self.texts.items() if other != path)
-        return self.script in (path, "") or self._imports_by_name or any(word in text for text in others)
+    @functools.cached_property
+    def _imported(self) -> dict[str, None]:
+        by_name: dict[bytes, list[str]] = {}
+        for path in self.texts:
+            by_name.setdefault(os.fsencode(module_name_of(path)), []).append(path)
+        packages = [it for it in self.texts if self.script.startswith(it.removesuffix("__init__.py"))]
+        found = packages if self.script else list(self.texts)
+        for path in found:
+            words = re.findall(rb"\w+", b" ".join(_NAMING.findall(self.texts[path])))
+            found += [it for word in words for it in by_name.pop(word, ())]
+        return dict.fromkeys(found)
 
     @functools.cached_property
     def _imports_by_name(self) -> bool:
-        return any(
-            word in it for it in self.texts.values() for word in (b"import_module", b"__import__", b"instantiate")
-        )
+        return any(self.matching("import_module|__import__|instantiate"))
 
 
 def module_name_of(path: str) -> str:
