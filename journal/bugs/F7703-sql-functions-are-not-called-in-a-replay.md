@@ -4,7 +4,7 @@
 
 **Cause.** Logged statements are skipped (_worker/effects/sqlite/statements.py), and a callback into the user's code during one is neither replayed nor counted as an unrecorded operation, which would bring a snapshot.
 
-**Fix.** A function's calls are logged with their statement, up to 10,000. A replay makes them again as it skips that, and a statement that must be run again is given their first results.
+**Fix.** A function's calls are logged with their statement, up to 1 MB. A replay makes them again as it skips that, and a statement that must be run again is given their first results.
 Any callback also counts as an unrecorded operation, since its native code is not watched. So the next output has a snapshot. A function with `deterministic=True` costs nothing.
 
 **A wrong guess.** The first fix was that snapshot alone, and the tester's program passed. With kills in the middle of calls, 27 of 40 still gave a number twice: a recovery finds the last commit made, and skips its statements.

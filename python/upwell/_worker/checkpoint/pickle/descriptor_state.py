@@ -23,16 +23,21 @@ _RANGE = struct.Struct("hhqqi4x")
 _SETTERS = {b"POSIX": fcntl.F_SETLKW, b"OFDLCK": fcntl.F_OFD_SETLKW}
 
 
+Lock = tuple[io.FileIO, bytes, bool, int, int]
+"""With its kind, whether it is exclusive, its start, and its length or 0."""
+
+
 class Saved(NamedTuple):
-    locks: list[tuple[io.FileIO, bytes, bool, int, int]]
-    """Each has its kind, whether it is exclusive, its start, and its length or 0."""
+    locks: list[Lock]
     streams: dict[int, io.FileIO]
 
 
+def locks_among(pickled: Iterable[Any]) -> list[Lock]:
+    return [(file, *lock) for descriptor, file in _files_among(pickled).items() for lock in _locks_of(descriptor)]
+
+
 def save(pickled: Iterable[Any]) -> Saved:
-    files = _files_among(pickled)
-    locks = [(file, *lock) for descriptor, file in files.items() for lock in _locks_of(descriptor)]
-    streams = {}
+    files, locks, streams = _files_among(pickled), locks_among(pickled), {}
     for number in filter(_is_redirected, () if process.is_script else _STREAMS):
         twins = (it for other, it in files.items() if it.writable() and os.path.sameopenfile(other, number))
         files[number] = streams[number] = next(twins, None) or io.FileIO(number, "w", closefd=False)

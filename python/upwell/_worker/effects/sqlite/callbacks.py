@@ -7,6 +7,7 @@ A statement that a recovery has to run again is given their first results, and c
 from __future__ import annotations
 
 import contextlib
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -15,7 +16,8 @@ from upwell._native import Nondeterminism, Recorder
 Call = tuple[Any, tuple[Any, ...], tuple[Any, ...]]
 """The function's key, its arguments, and its result if it had one."""
 
-_MAX_CALLS = 10_000
+_MAX_LOGGED_BYTES = 1 << 20
+"""Of one statement's calls."""
 _PLAIN = type(None), bool, int, float, str, bytes
 
 
@@ -30,6 +32,7 @@ class Callbacks:
         self._functions: dict[Any, Callable[..., Any]] = {}
         self._past: Iterator[Call] = iter(())
         self._next_past: Sequence[Call] = ()
+        self._size_bytes = 0
         self._has_called = self._has_unlogged = False
 
     def watch(self, callback: Callable[..., Any], key: Any) -> Callable[..., Any]:
@@ -41,17 +44,21 @@ class Callbacks:
                 self.calls.append(past)
                 return past[2][0]
             self._has_called, outcome = True, []
-            is_logged = key and len(self.calls) < _MAX_CALLS
+            self._size_bytes += _size_bytes(args)
+            is_logged = key and self._size_bytes <= _MAX_LOGGED_BYTES
             # A replay will make this call again, so what it reads and does is recorded, though its statement is not.
             was_paused = Recorder.set_paused(False) if is_logged and self.is_recorded else None
+            outer = self.calls, self._past, self._size_bytes, self.is_recorded  # It may run statements of its own.
             try:
                 outcome.append(callback(*args))
                 return outcome[0]
             finally:
+                self.calls, self._past, self._size_bytes, self.is_recorded = outer
                 if was_paused is not None:
                     Recorder.set_paused(was_paused)
                 if is_logged:
                     self.calls.append((key, args, tuple(it for it in outcome if type(it) in _PLAIN)))
+                    self._size_bytes += _size_bytes(outcome)
                 else:
                     self._has_unlogged = True
 
@@ -63,6 +70,7 @@ class Callbacks:
 
     def begin_statement(self) -> None:
         self.calls, self._past, self._next_past = [], iter(self._next_past), ()
+        self._size_bytes = 0
 
     def make_again(self, past: Sequence[Call]) -> None:
         for key, args, _ in past:
@@ -78,3 +86,7 @@ class Callbacks:
         if has_unlogged:
             Nondeterminism.take_for_draw()
         return has_called
+
+
+def _size_bytes(values: Sequence[Any]) -> int:
+    return sum(map(sys.getsizeof, [values, *values]))
