@@ -41,6 +41,8 @@ pub struct Link {
     proposal: Proposal,
     /// It was a backup until just now, so it has little to catch up with.
     was_demoted: bool,
+    /// It is sent nothing until then, to leave the network to another learner.
+    yields_until: Option<Time>,
 }
 
 impl Link {
@@ -54,6 +56,7 @@ impl Link {
             readers: Vec::new(),
             proposal: Proposal::default(),
             was_demoted,
+            yields_until: None,
         }
     }
 
@@ -71,6 +74,22 @@ impl Link {
 
     pub fn is_in_sync(&self) -> bool {
         self.standing == Standing::InSync
+    }
+
+    pub fn has_greeted(&self) -> bool {
+        self.streams.is_some()
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.has_greeted() && !self.is_yielding() && self.proposal.change.is_none()
+    }
+
+    pub fn is_yielding(&self) -> bool {
+        self.yields_until.is_some()
+    }
+
+    pub fn yield_until(&mut self, time: Option<Time>) {
+        self.yields_until = time;
     }
 
     /// The index of the last entry that it is known to have.
@@ -152,7 +171,8 @@ impl Link {
             self.invited = true;
             channel.tell_follower(ToFollower::Invite, events);
         }
-        if let Some(streams) = &mut self.streams {
+        self.yields_until.take_if(|at| *at <= now);
+        if let Some(streams) = self.streams.as_mut().filter(|_| self.yields_until.is_none()) {
             streams.orders.poll(now, context, channel, events);
             streams.is_fed = streams.is_fed || streams.may_be_fed(self.peer, context);
             if streams.is_fed && streams.feed.poll(now, self.standing == Standing::InSync, context, channel, events) {
@@ -188,7 +208,7 @@ impl Link {
 
     pub fn deadline(&self) -> Option<Time> {
         let streams = self.streams.iter().flat_map(|streams| [streams.feed.deadline(), streams.orders.deadline()]);
-        earliest(streams.chain([self.invite_timer.deadline(), self.proposal.deadline()]))
+        earliest(streams.chain([self.invite_timer.deadline(), self.proposal.deadline(), self.yields_until]))
     }
 
     /// Whether the follower has owed progress for so long.

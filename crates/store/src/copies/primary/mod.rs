@@ -29,6 +29,8 @@ use super::{Event, Limits, holdings::Holdings};
 const LOG_TO_SNAPSHOT_RATIO: usize = 2;
 /// A log grows to at most this many times its usual length for the sake of a learner that is still reading it.
 const GROWTH_FOR_LEARNERS: usize = 8;
+/// A learner yields to another for at most this many times the wait before a suspicion, since that one may be slow.
+const HEAD_START_RATIO: u32 = 5;
 
 pub struct Primary {
     shard: ShardId,
@@ -138,6 +140,13 @@ impl Primary {
         }
         let Some(link) = self.links.iter_mut().find(|link| link.peer == from) else { return };
         if let ToPrimary::Hello { base, epoch_ends } = &message {
+            // One that was in sync until lately may have little to catch up with.
+            if self.config.backups.is_empty()
+                && !link.has_greeted()
+                && !self.config.last_in_sync.contains_key(&from.node)
+            {
+                link.yield_until(Some(now + self.limits.timeouts.suspicion() * HEAD_START_RATIO));
+            }
             self.streams += 1;
             link.handle_hello(enrolment, log.agreement(*base, epoch_ends), base.index, self.streams, &self.blobs);
         } else {
@@ -319,6 +328,10 @@ impl Primary {
             slow: &self.slow,
         };
         self.links.iter_mut().for_each(|link| link.poll(now, &context, &mut self.monitor.silences, out));
+        while let Some(link) = next_in_turn(&mut self.links, &context) {
+            link.yield_until(None);
+            link.poll(now, &context, &mut self.monitor.silences, out);
+        }
         if !self.links.is_empty() {
             self.monitor.poll(now, self.cluster_config.durability, &self.links, &context, out);
         }
@@ -416,4 +429,13 @@ impl Primary {
     fn usual_log_bytes(&self, log: &Log) -> usize {
         self.limits.snapshot_after_bytes.max(LOG_TO_SNAPSHOT_RATIO * log.base().tables.len())
     }
+}
+
+/// A lone copy saves nothing until one learner is whole, which others that shared its network would put off.
+fn next_in_turn<'a>(links: &'a mut [Link], context: &Context) -> Option<&'a mut Link> {
+    // Short enough that a stall of the primary's own shows in all its learners before the first is evicted.
+    let patience = context.limits.timeouts.suspicion() / 4;
+    let is_ahead = |link: &Link| link.is_catching_up() && !link.has_stalled_for(patience);
+    let must_wait = context.config.backups.is_empty() && links.iter().any(is_ahead);
+    links.iter_mut().find(|link| link.is_yielding() && !must_wait)
 }

@@ -91,6 +91,43 @@ fn a_lone_copy_saves_nothing_and_copies_no_blob() {
     world.run_until(|world| saved(world) > Lsn(0) && world.machines[0].led[&SHARD].copying.is_empty());
 }
 
+/// Machine 0 is left with a shard that has a blob, which it is slow to send. Returns the learners that are fetching that.
+fn lose_both_backups(world: &mut World) -> Vec<usize> {
+    while world.machines[0].led[&SHARD].tables.blobs.is_empty() {
+        world.write_blobs(1);
+        write_and_settle(world, 1);
+    }
+    world.machines[0].slow_to_send = true;
+    for at in [1, 2] {
+        world.lose_power(at);
+        world.coordinator.declare_dead(NodeId(at as u32));
+    }
+    world.run_for(1_000);
+    fetchers(world)
+}
+
+fn fetchers(world: &World) -> Vec<usize> {
+    (3..5).filter(|at| !world.machines[*at].fetching.is_empty()).collect()
+}
+
+#[test]
+fn a_lone_copy_gives_one_learner_a_head_start_but_does_not_wait_long_for_it() {
+    let mut world = three_copies(5);
+    assert_eq!(lose_both_backups(&mut world).len(), 1);
+    world.run_for(5_000);
+    assert_eq!(fetchers(&world), [3, 4]);
+}
+
+#[test]
+fn a_lone_copy_turns_to_its_other_learner_once_the_first_has_died() {
+    let mut world = three_copies(5);
+    let first = lose_both_backups(&mut world)[0];
+    world.lose_power(first);
+    world.coordinator.declare_dead(NodeId(first as u32));
+    world.run_for(100);
+    assert!(fetchers(&world).iter().any(|at| *at != first));
+}
+
 #[test]
 fn a_primary_that_was_paused_or_whose_disk_stalled_too_evicts_no_one() {
     let mut world = three_copies(3);
