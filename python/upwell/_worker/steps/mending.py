@@ -24,7 +24,7 @@ from upwell._native import ObjectRef, Recorder, Session, TaskContext
 from upwell._worker.replay import contents
 from upwell._worker.replay.spawning import pinned
 from upwell._worker.steps.taken_edits import TakenEdits
-from upwell.exceptions import GetTimeoutError, RayTaskError
+from upwell.exceptions import GetTimeoutError, RaySystemError, RayTaskError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -228,7 +228,7 @@ class Mender:
         """A value may name a class or a module that an edit has added."""
         try:
             return get()
-        except (AttributeError, ImportError) as error:
+        except RaySystemError as error:
             if isinstance(error, RayTaskError) or (count := replayed(_AFTER_FAILURE, self._latest)) <= self.heeded:
                 raise
         self._heed(count)
@@ -244,12 +244,16 @@ class Mender:
                 if isinstance(error, RayTaskError) or not replayed(_WAS_PAUSED, partial(self._was_paused, answers)):
                     raise
 
+    def watch_for_pause(self) -> Callable[[], bool]:
+        """What tells whether the job is paused, or has been since this call."""
+        return partial(self._was_paused, len(self._answers))
+
     @exempted
     def _was_paused(self, answers: int) -> bool:
         with unrecorded():
             is_paused = bool(waiting_steps(self._notes, self._session, answers)) and not self._notes.has_ended()
-        self._latest(is_forced=is_paused)
-        return is_paused
+        self._latest(is_forced=True)
+        return is_paused or len(self._answers) > answers  # The step that had paused may have ended since its answer.
 
     def has_waited_in(self, frame: FrameType) -> bool:
         return _function_of(frame) in self._waiters and _is_users(frame)
