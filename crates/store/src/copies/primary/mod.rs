@@ -140,11 +140,11 @@ impl Primary {
         }
         let Some(link) = self.links.iter_mut().find(|link| link.peer == from) else { return };
         if let ToPrimary::Hello { base, epoch_ends } = &message {
-            // One that was in sync until lately may have little to catch up with.
-            if self.config.backups.is_empty()
-                && !link.has_greeted()
-                && !self.config.last_in_sync.contains_key(&from.node)
-            {
+            // There is little to catch up with in a small shard, or for a node that was in sync until lately.
+            let is_small = log.base().tables.len() + log.bytes_after(0) <= self.limits.window_bytes
+                && self.blobs.all().next().is_none();
+            let may_lack_much = !is_small && !self.config.last_in_sync.contains_key(&from.node);
+            if self.config.backups.is_empty() && !link.has_greeted() && may_lack_much {
                 link.yield_until(Some(now + self.limits.timeouts.suspicion() * HEAD_START_RATIO));
             }
             self.streams += 1;
