@@ -24,14 +24,14 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [large tables](large-tables.md) · [damaged blobs](damaged-blobs.md) · [shared memory](shared-memory-lifetimes.md)
 
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [sick machines](sick-machines.md) · [where copies go](copysets.md) ·
-[broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
+[broken links](broken-links.md) · [draining](draining.md) · [rehearsing a handover](rehearsing-a-handover.md) · [shutdowns](shutdowns.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [appends by the node](node-appends.md) · [The node's time for a step](node-time-for-a-step.md) · [native code's files](native-files.md) · [a fault at every system call](sweeps.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [a worker's end](a-workers-end.md) · [open files by identity](open-files-by-identity.md) · [a change of disk](a-change-of-disk.md) · [appends by the node](node-appends.md), and [what holds them back](holding-back-appends.md) · [The node's time for a step](node-time-for-a-step.md) · [native code's files](native-files.md) · [a fault at every system call](sweeps.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no wait gives up](no-wait-gives-up.md) · [no output without one](no-output-without-a-cut.md) · [threads without one](escapes.md) · [and a task's](task-turns.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [and a delta from it](first-snapshots.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no wait gives up](no-wait-gives-up.md) · [no output without one](no-output-without-a-cut.md) · [threads without one](escapes.md) · [escapes by default](escapes-by-default.md) · [state for hooks](state-for-hooks.md) · [and a task's](task-turns.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [and a delta from it](first-snapshots.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
-**Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [who goes first there](favourites.md) · [full nodes](full-nodes.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
+**Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [who goes first there](favourites.md) · [full nodes](full-nodes.md) · [recovering by free memory](recovering-by-free-memory.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [One death, here and on Ray](one-death.md) · [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md), and [why they raise](raising-on-divergence.md) ·
-[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) · [jobs' names, output and metrics](jobs.md) · [mending a paused job](mending.md) · [outliving an allocation](parking.md) · [sharing a cluster](sharing.md) · [RL frameworks](frameworks.md) · [installing packages](environments.md) ·
+[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) · [jobs' names, output and metrics](jobs.md) · [exact output](exact-output.md) · [mending a paused job](mending.md) · [outliving an allocation](parking.md) · [sharing a cluster](sharing.md) · [RL frameworks](frameworks.md) · [installing packages](environments.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·
@@ -85,7 +85,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F5000](bugs/F5000-replay-takes-a-new-append-for-logged.md): a recovered actor left out one line of a long run of appends.
 - [B5802](bugs/B5802-replay-writes-to-an-old-name.md): a replay wrote to the old name of a file that was renamed while open.
 - [B5950](bugs/B5950-records-are-cut-as-they-are-put-back.md): a recovery on another disk cut appended records, lost some and repeated others.
-- [F3400](bugs/F3400-power-cut-loses-appended-lines.md): a power cut lost appended lines that had been acknowledged.
+- [F3400](bugs/F3400-power-cut-loses-appended-lines.md): a power cut lost appended lines that had been acknowledged. **Still open, in whole or in part.**
 - [R2352](bugs/R2352-log-filter-drops-its-own-lines.md): a log filter on `record.process` dropped every line after a recovery.
 - [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.
 - [K671](bugs/K671-what-a-tree-leaves-out.md): what a snapshot of child processes leaves out. **Still open, in whole or in part.**
@@ -94,6 +94,22 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F1614](bugs/F1614-threads-lose-appends.md): threads that shared a descriptor lost appends, with no fault.
 - [O1303](bugs/O1303-scripts-had-no-cuts.md): a submitted script repeated its side effects, or contradicted them.
 - [Early](bugs/early.md#a-task-that-followed-a-log-never-saw-another-line-after-its-node-died): a task that followed a log never saw another line after its node died.
+- [F7017](bugs/F7017-appends-go-to-another-disks-file.md): appends go to another disks file.
+- [F7018](bugs/F7018-failed-sync-is-hidden-from-fsync.md): failed sync is hidden from fsync.
+- [F7021](bugs/F7021-log-in-a-renamed-folder-goes-nowhere.md): log in a renamed folder goes nowhere.
+- [F7022](bugs/F7022-log-follows-a-link-that-has-moved-on.md): log follows a link that has moved on.
+- [F7027](bugs/F7027-overwritten-log-is-left-out-of-snapshots.md): overwritten log is left out of snapshots.
+- [F7031](bugs/F7031-result-shows-before-its-line.md): result shows before its line.
+- [F7035](bugs/F7035-power-cut-takes-lines-that-were-put-back.md): power cut takes lines that were put back.
+- [F7040](bugs/F7040-child-misses-a-flushed-line.md): child misses a flushed line.
+- [F7041](bugs/F7041-watcher-is-told-too-soon.md): watcher is told too soon.
+- [F7047](bugs/F7047-second-trial-logs-its-points-twice.md): second trial logs its points twice.
+- [F7048](bugs/F7048-many-recovered-writers-repeat-their-lines.md): many recovered writers repeat their lines.
+- [F7051](bugs/F7051-tar-fails-on-an-idle-log.md): tar fails on an idle log.
+- [F7053](bugs/F7053-log-that-another-moved-is-not-found.md): log that another moved is not found. **Still open, in whole or in part.**
+- [M7097](bugs/M7097-open-logs-kill-their-node.md): open logs kill their node.
+- [M7104](bugs/M7104-stale-line-returns-after-a-reboot.md): stale line returns after a reboot.
+- [M7307](bugs/M7307-failing-log-holds-up-other-work.md): a log that could not be written held up other work, or its own for ever.
 
 ### client: the client
 
@@ -110,6 +126,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [G3503](bugs/G3503-rays-variables.md): Ray's variables meant other things.
 - [S15](bugs/S15-init-meets-a-restart.md): `init()` failed if its node began another life at that moment.
 - [Early](bugs/early.md#a-driver-that-left-a-frozen-node-was-taken-for-dead): a driver that left a frozen node was taken for dead.
+- [S7016](bugs/S7016-gate-hides-the-outage-warning.md): gate hides the outage warning.
 
 ### clocks
 
@@ -195,6 +212,30 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [L2206](bugs/L2206-look-at-frames-deadlocks.md): a threaded actor hangs as the engine looks at its threads.
 - [Early](bugs/early.md#an-async-actor-began-calls-out-of-order-just-after-a-replay): an async actor began calls out of order just after a replay.
 - [B6401](bugs/B6401-lease-allocates-inside-malloc.md): a library's thread hung for good inside `malloc`, as JAX compiled.
+- [S7014](bugs/S7014-threaded-actors-first-change-raises.md): threaded actors first change raises.
+- [M7107](bugs/M7107-actor-with-a-thread-slows-without-end.md): actor with a thread slows without end.
+- [M7110](bugs/M7110-cancelled-async-calls-jam-their-actor.md): cancelled async calls jam their actor.
+- [R7156](bugs/R7156-async-actors-loop-overtakes-its-thread.md): async actors loop overtakes its thread.
+- [R7157](bugs/R7157-executor-in-a-threaded-actor-kills-it.md): executor in a threaded actor kills it.
+- [R7158](bugs/R7158-futures-timeout-kills-a-recovered-actor.md): futures timeout kills a recovered actor.
+- [R7159](bugs/R7159-collected-executor-kills-a-recovered-actor.md): collected executor kills a recovered actor.
+- [R7160](bugs/R7160-executors-futures-come-in-another-order.md): executors futures come in another order.
+- [R7161](bugs/R7161-loops-clock-in-a-thread-is-not-recorded.md): loops clock in a thread is not recorded.
+- [R7162](bugs/R7162-listing-threads-kills-a-recovered-actor.md): listing threads kills a recovered actor.
+- [R7163](bugs/R7163-future-from-before-the-first-thread-ends-a-script.md): future from before the first thread ends a script.
+- [R7164](bugs/R7164-first-thread-changes-the-hash-of-futures.md): first thread changes the hash of futures.
+- [R7165](bugs/R7165-callback-from-another-group-is-lost.md): callback from another group is lost.
+- [R7166](bugs/R7166-task-with-a-thread-misses-its-alarm.md): task with a thread misses its alarm.
+- [R7167](bugs/R7167-daemon-threads-writes-are-taken-for-a-divergence.md): daemon threads writes are taken for a divergence.
+- [R7168](bugs/R7168-lookup-in-a-thread-expires.md): lookup in a thread expires.
+- [R7169](bugs/R7169-reader-of-a-growing-file-cannot-reply.md): reader of a growing file cannot reply.
+- [R7501](bugs/R7501-cancel-cuts-another-calls-native-wait-short.md): cancelling a queued call cut the running one's native wait short.
+- [R7502](bugs/R7502-cancelled-call-runs-behind-a-busy-one.md): an async actor ran calls that had been cancelled seconds before.
+- [R7503](bugs/R7503-replay-collects-sooner-than-the-first-run.md): a replay collected sooner than the first run.
+- [R7504](bugs/R7504-reader-of-a-rewritten-file-cannot-reply.md): the reader of a file that another keeps rewriting could not reply.
+- [R7505](bugs/R7505-save-uses-up-a-loops-timeout.md): a save used up the timeout of a loop's request.
+- [R7506](bugs/R7506-crashing-call-takes-a-racy-actor-with-it.md): a crashing call took a racy actor with it.
+- [R7507](bugs/R7507-blocked-daemon-thread-delays-every-write.md): a blocked daemon thread delayed every write.
 
 ### debugging: `upwell replay` and `upwell drill`
 
@@ -223,6 +264,16 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O3502](bugs/O3502-first-parts-memory.md): every node of a heterogeneous job took the first part's memory.
 - [O3504](bugs/O3504-pod-cannot-hold-a-child.md): the shipped pod could not snapshot a child process.
 - [O4352](bugs/O4352-old-kernel-runs-no-task.md): a node on a kernel without `pidfd_open` ran nothing.
+- [O7055](bugs/O7055-slurm-end-is-saved-as-a-commands-failure.md): slurm end is saved as a commands failure.
+- [O7056](bugs/O7056-slurm-end-ends-a-script-with-a-handler.md): slurm end ends a script with a handler.
+- [O7057](bugs/O7057-slurm-end-counts-as-a-crash.md): slurm end counts as a crash.
+- [O7058](bugs/O7058-slurm-resume-drops-a-jobs-last-tasks.md): slurm resume drops a jobs last tasks. **Still open, in whole or in part.**
+- [O7059](bugs/O7059-resumed-job-dies-of-its-old-tmpdir.md): resumed job dies of its old tmpdir.
+- [O7060](bugs/O7060-old-tmpdirs-files-are-not-put-back.md): old tmpdirs files are not put back. **Still open, in whole or in part.**
+- [O7074](bugs/O7074-array-member-requeues-the-whole-sweep.md): array member requeues the whole sweep.
+- [O7077](bugs/O7077-preempted-job-is-never-requeued.md): preempted job is never requeued.
+- [O7078](bugs/O7078-one-busy-controller-misses-the-requeue.md): one busy controller misses the requeue.
+- [O7079](bugs/O7079-deleted-job-keeps-its-allocation.md): deleted job keeps its allocation.
 
 ### disks: lost disks, and work that moves to another
 
@@ -245,6 +296,23 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [K149](bugs/K149-pickle-forgets-local-files.md): an actor whose snapshots were refused for its local files turned to pickles, which lack them too.
 - [F1533](bugs/F1533-missing-folder-comes-back-empty.md): a working folder that a recovery lacks comes back empty. **Still open, in whole or in part.**
 - [U2](bugs/U2-checkpoint-before-its-files.md): a checkpoint was saved before the files that it leads to.
+- [F7028](bugs/F7028-renamed-log-loses-lines-with-its-disk.md): renamed log loses lines with its disk.
+- [F7029](bugs/F7029-copied-or-linked-log-loses-lines-with-its-disk.md): copied or linked log loses lines with its disk.
+- [F7032](bugs/F7032-reboot-loses-a-jobs-own-folder.md): reboot loses a jobs own folder.
+- [F7036](bugs/F7036-second-recovery-copies-a-later-log.md): second recovery copies a later log.
+- [F7037](bugs/F7037-output-closed-elsewhere-is-short-on-its-return.md): output closed elsewhere is short on its return.
+- [F7038](bugs/F7038-snapshot-amid-a-replay-loses-files-on-return.md): snapshot amid a replay loses files on return.
+- [F7039](bugs/F7039-commands-lines-are-lost-on-return.md): commands lines are lost on return.
+- [F7045](bugs/F7045-second-recovery-hides-new-checkpoints.md): second recovery hides new checkpoints.
+- [F7046](bugs/F7046-second-recovery-disowns-its-folders.md): second recovery disowns its folders.
+- [F7049](bugs/F7049-second-recovery-repeats-a-rotated-log.md): second recovery repeats a rotated log.
+- [F7402](bugs/F7402-copy-replaces-a-folders-mark.md): a copy replaced its target's mark.
+- [F7405](bugs/F7405-power-cut-leaves-zeros-in-a-temporary-file.md): power cut leaves zeros in a temporary file.
+- [F7406](bugs/F7406-power-cut-takes-writes-after-a-header.md): power cut takes writes after a header.
+- [F7411](bugs/F7411-second-recovery-drops-anothers-lines.md): second recovery drops anothers lines. **Still open, in whole or in part.**
+- [F7413](bugs/F7413-power-cut-hides-flushed-lines-from-their-writer.md): power cut hides flushed lines from their writer.
+- [F7415](bugs/F7415-power-cut-takes-an-open-files-name.md): power cut takes an open files name.
+- [F7419](bugs/F7419-snapshot-amid-a-replay-carries-later-files.md): a snapshot amid a replay carried later files.
 
 ### environments: working directories, modules and variables
 
@@ -341,6 +409,29 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#a-re-run-tripped-on-its-own-lock-file-and-on-its-own-link): a re-run tripped on its own lock file, and on its own link.
 - [Early](bugs/early.md#writes-to-a-file-opened-with-r-were-lost-after-a-replay): writes to a file opened with `r+` were lost after a replay.
 - [B6701](bugs/B6701-file-shows-an-input-that-was-only-sent.md): a new file showed an input that had been sent, and not saved.
+- [F7019](bugs/F7019-savetxt-is-made-again.md): savetxt is made again.
+- [F7020](bugs/F7020-flushed-output-is-written-over-a-later-version.md): flushed output is written over a later version. **Still open, in whole or in part.**
+- [F7023](bugs/F7023-restored-output-misses-its-renamed-folder.md): restored output misses its renamed folder.
+- [F7024](bugs/F7024-restored-output-writes-into-its-successor.md): restored output writes into its successor.
+- [F7025](bugs/F7025-replay-writes-through-a-scratch-link.md): replay writes through a scratch link.
+- [F7026](bugs/F7026-renamed-working-folder-is-lost-in-a-replay.md): renamed working folder is lost in a replay.
+- [F7030](bugs/F7030-ended-actor-flushes-into-a-newer-file.md): ended actor flushes into a newer file.
+- [F7042](bugs/F7042-open-reader-goes-on-in-a-newer-file.md): open reader goes on in a newer file. **Still open, in whole or in part.**
+- [F7043](bugs/F7043-replay-brings-back-a-removed-folder.md): replay brings back a removed folder.
+- [F7044](bugs/F7044-refused-rename-leaves-a-flag-in-the-folder.md): refused rename leaves a flag in the folder.
+- [F7052](bugs/F7052-snapshot-keeps-a-shared-folder-from-removal.md): snapshot keeps a shared folder from removal.
+- [S7211](bugs/S7211-own-path-class-repeats-a-change.md): a change was made again if its path was of the script's own class.
+- [F7400](bugs/F7400-removed-file-parts-its-writer-and-reader.md): a removed file parted its writer and its reader.
+- [F7403](bugs/F7403-replaced-input-crashes-a-recovered-call.md): replaced input crashes a recovered call.
+- [F7404](bugs/F7404-output-is-spliced-from-two-attempts.md): output is spliced from two attempts.
+- [F7407](bugs/F7407-repeated-setup-drops-a-tasks-output.md): repeated setup drops a tasks output.
+- [F7408](bugs/F7408-replay-undoes-a-write-over-native-bytes.md): replay undoes a write over native bytes.
+- [F7409](bugs/F7409-removed-input-is-recorded-as-zeros.md): removed input is recorded as zeros.
+- [F7410](bugs/F7410-open-inputs-fill-the-nodes-disks.md): open inputs fill the nodes disks.
+- [F7412](bugs/F7412-nameless-file-loses-its-later-writes.md): nameless file loses its later writes. **Still open, in whole or in part.**
+- [F7414](bugs/F7414-recovered-writer-overwrites-a-shorter-version.md): recovered writer overwrites a shorter version.
+- [F7416](bugs/F7416-savepoint-writes-over-a-later-version.md): a replay from a savepoint wrote over a later version.
+- [F7417](bugs/F7417-copy-keeps-the-tail-of-a-shortened-file.md): a reader's copy kept the tail of a file that had been shortened.
 
 ### identity: PIDs, hashes and addresses
 
@@ -390,6 +481,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors.
 - [R1904](bugs/R1904-obstacle-outlived-its-task.md): a task went without snapshots for what had hindered an earlier one.
 - [R2601](bugs/R2601-base-rested-on-a-freed-image.md): a warm worker's cuts rested on an image that had been freed.
+- [S7015](bugs/S7015-open-load-average-is-lost.md): open load average is lost.
 
 ### jobs: submitted jobs
 
@@ -421,6 +513,59 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O1706](bugs/O1706-stop-misses-a-child.md): `upwell stop` missed the work of a child that connected by address.
 - [O4350](bugs/O4350-ended-job-keeps-its-cores.md): a job whose script had ended kept its cores for good.
 - [O4351](bugs/O4351-ended-jobs-id-is-refused.md): a failed job was listed with an ID that `upwell wait` refused.
+- [S7001](bugs/S7001-ended-script-drops-its-saved-calls.md): ended script drops its saved calls.
+- [S7002](bugs/S7002-submitted-job-is-lost.md): submitted job is lost.
+- [S7008](bugs/S7008-script-killed-as-it-reports-loses-its-snapshots.md): script killed as it reports loses its snapshots.
+- [O7061](bugs/O7061-stopped-job-cannot-save.md): stopped job cannot save.
+- [O7062](bugs/O7062-entrypoints-tilde-loses-the-results.md): entrypoints tilde loses the results.
+- [O7063](bugs/O7063-job-loses-its-output-after-a-command.md): job loses its output after a command.
+- [O7064](bugs/O7064-logs-lack-a-detached-actor.md): logs lack a detached actor.
+- [O7065](bugs/O7065-logs-drop-a-long-calls-line.md): logs drop a long calls line.
+- [O7066](bugs/O7066-drivers-counts-are-lost.md): drivers counts are lost.
+- [O7067](bugs/O7067-second-line-of-an-entrypoint-never-runs.md): second line of an entrypoint never runs.
+- [O7068](bugs/O7068-shells-variable-is-rewritten.md): shells variable is rewritten.
+- [O7069](bugs/O7069-scripts-long-output-is-kept-twice.md): scripts long output is kept twice.
+- [O7070](bugs/O7070-list-nodes-ignores-its-address.md): list nodes ignores its address.
+- [O7071](bugs/O7071-unplaced-actor-is-called-alive.md): unplaced actor is called alive.
+- [O7072](bugs/O7072-list-tasks-stops-at-2000.md): list tasks stops at 2000.
+- [O7073](bugs/O7073-recovered-launcher-submits-its-trials-again.md): recovered launcher submits its trials again.
+- [O7075](bugs/O7075-long-steps-prints-are-kept-twice.md): long steps prints are kept twice. **Still open, in whole or in part.**
+- [O7076](bugs/O7076-tasks-threads-count-twice.md): tasks threads count twice.
+- [O7080](bugs/O7080-parked-job-takes-its-cores-back-at-once.md): parked job takes its cores back at once.
+- [O7081](bugs/O7081-parked-job-never-goes-on-after-a-death.md): parked job never goes on after a death.
+- [O7082](bugs/O7082-urgent-job-waits-for-the-job-that-it-parked.md): urgent job waits for the job that it parked.
+- [O7083](bugs/O7083-broken-link-stops-the-job-queue.md): broken link stops the job queue.
+- [O7084](bugs/O7084-parking-ends-a-job-with-a-queue-timeout.md): parking ends a job with a queue timeout.
+- [O7085](bugs/O7085-launcher-on-one-node-sees-no-jobs.md): launcher on one node sees no jobs.
+- [O7086](bugs/O7086-job-cannot-find-itself.md): job cannot find itself.
+- [O7087](bugs/O7087-ray-address-of-the-dashboard-is-refused.md): ray address of the dashboard is refused.
+- [O7088](bugs/O7088-long-lock-file-cannot-be-submitted.md): long lock file cannot be submitted.
+- [O7089](bugs/O7089-linked-script-misses-its-modules.md): linked script misses its modules.
+- [O7090](bugs/O7090-latin1-file-name-refuses-the-folder.md): latin1 file name refuses the folder.
+- [O7091](bugs/O7091-working-dir-job-imports-the-real-ray.md): working dir job imports the real ray.
+- [O7092](bugs/O7092-deleted-job-keeps-its-cores.md): deleted job keeps its cores.
+- [O7093](bugs/O7093-deleted-jobs-actor-never-ends.md): deleted jobs actor never ends.
+- [O7094](bugs/O7094-two-jobs-get-one-name.md): two jobs get one name.
+- [O7095](bugs/O7095-metric-names-break-the-page.md): metric names break the page.
+- [O7096](bugs/O7096-actors-name-drives-the-terminal.md): actors name drives the terminal.
+- [M7105](bugs/M7105-waiting-script-fills-the-disk.md): waiting script fills the disk.
+- [S7200](bugs/S7200-orphaned-actor-loses-its-open-files.md): an actor that ended with its program lost its open files.
+- [S7201](bugs/S7201-detached-actors-groups-end-with-a-script.md): a detached actor's descendants lost their placement groups.
+- [S7202](bugs/S7202-dead-scripts-tasks-miss-its-named-actor.md): a script's named actor ended ahead of its saved tasks. **Still open, in whole or in part.**
+- [S7203](bugs/S7203-dead-scripts-busy-actor-is-suspended.md): an absent driver's actor was suspended while its threads worked. **Still open, in whole or in part.**
+- [S7214](bugs/S7214-kept-names-starved-their-tasks.md): named actors that outlived their script starved its tasks.
+- [O7600](bugs/O7600-upgraded-snapshot-cannot-list.md): after an upgrade, a restored process cannot list actors or jobs.
+- [O7601](bugs/O7601-wait-says-a-listed-job-has-expired.md): `upwell wait` says that a listed job has expired.
+- [O7602](bugs/O7602-full-disk-fails-a-finished-job.md): a disk that is briefly full fails a job, and misdates its end.
+- [O7603](bugs/O7603-shifted-replay-loses-a-scripts-lines.md): a replay that prints less loses a script's later lines.
+- [O7604](bugs/O7604-next-job-costs-an-ended-job-its-last-call.md): next job costs an ended job its last call.
+- [O7605](bugs/O7605-ended-job-keeps-room-from-detached-work.md): ended job keeps room from detached work. **Still open, in whole or in part.**
+- [O7606](bugs/O7606-ended-jobs-actor-keeps-its-name.md): ended jobs actor keeps its name.
+- [O7607](bugs/O7607-ended-job-stays-parked-for-an-unrelated-wait.md): ended job stays parked for an unrelated wait.
+- [O7608](bugs/O7608-urgent-jobs-claim-lies-in-pieces.md): an urgent job's claim lies in pieces.
+- [O7609](bugs/O7609-detached-actors-call-keeps-the-allocation.md): detached actors call keeps the allocation.
+- [O7610](bugs/O7610-background-child-garbles-a-replayed-log.md): background child garbles a replayed log.
+- [O7611](bugs/O7611-gauges-of-ended-actors-push-out-counters.md): gauges of ended actors push out counters.
 
 ### libraries: Ray's libraries, and others
 
@@ -468,6 +613,13 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O2301](bugs/O2301-live-run-had-free-replays.md): a script that died during a search had its inputs blamed.
 - [O1615](bugs/O1615-report-loses-a-callbacks-lines.md): a submitted script's report lost what Tune's callbacks had written.
 - [Early](bugs/early.md#after-a-failed-call-a-reused-joblibparallel-gave-that-calls-results-to-the-next): after a failed call, a reused `joblib.Parallel` gave that call's results to the next.
+- [S7009](bugs/S7009-library-cleaning-up-aborts-its-worker.md): library cleaning up aborts its worker.
+- [S7011](bugs/S7011-tensor-of-an-argument-crashes-its-worker.md): tensor of an argument crashes its worker.
+- [B7154](bugs/B7154-one-mujoco-model-slows-a-script-for-good.md): one mujoco model slows a script for good.
+- [B7155](bugs/B7155-data-loader-takes-a-second-a-batch.md): data loader takes a second a batch. **Still open, in whole or in part.**
+- [R7500](bugs/R7500-first-hook-of-a-thread-enters-malloc.md): a native thread's first hook enters `malloc`. **Still open, in whole or in part.**
+- [O7701](bugs/O7701-train-run-dies-when-its-drivers-node-returns.md): train run dies when its drivers node returns.
+- [R7702](bugs/R7702-threaded-ranks-never-form-their-group-again.md): threaded ranks never form their group again.
 
 ### maps: memory maps
 
@@ -487,6 +639,8 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [K2111](bugs/K2111-restore-with-a-child-hangs.md): a restore with a child process hung if a file had been displaced.
 - [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
 - [B6400](bugs/B6400-parked-child-runs-during-a-cut.md): a child stored to a huge map again just before its task raised.
+- [F7033](bugs/F7033-restored-map-stores-to-the-old-volume.md): restored map stores to the old volume.
+- [F7034](bugs/F7034-restored-map-writes-over-anothers-file.md): restored map writes over anothers file.
 
 ### membership: membership and restarts
 
@@ -531,6 +685,15 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#malformed-bytes-aborted-a-node-or-kept-it-from-starting): malformed bytes aborted a node, or kept it from starting.
 - [Early](bugs/early.md#one-made-up-id-stopped-a-node): one made-up ID stopped a node.
 - [Early](bugs/early.md#found-on-sixty-machines): found on sixty machines.
+- [S7004](bugs/S7004-shutdown-of-a-machine-counts-as-a-crash.md): shutdown of a machine counts as a crash.
+- [S7206](bugs/S7206-full-steady-disks-move-every-copy-to-spot.md): full steady disks moved every copy to spot machines.
+- [S7207](bugs/S7207-own-values-move-every-copy-to-spot.md): a program's own values moved every copy to spot machines.
+- [S7208](bugs/S7208-crowded-steady-node-stops-a-spot-shard.md): a crowded steady node stopped a spot machine's shard.
+- [S7209](bugs/S7209-stopping-every-node-leaves-all-on-spot.md): stopping every node left the cluster on spot machines.
+- [S7212](bugs/S7212-drain-kills-a-task-for-its-commands-status.md): a drain killed a task for its command's status.
+- [S7213](bugs/S7213-shutdown-cuts-a-commands-output-short.md): a shutdown cut a command's output short, and that was saved. **Still open, in whole or in part.**
+- [S7215](bugs/S7215-stopping-nodes-one-by-one-leaves-the-votes-on-spot.md): stopping nodes one by one leaves the votes on spot machines. **Still open, in whole or in part.**
+- [M7308](bugs/M7308-drain-stops-a-large-shards-driver.md): a drain stopped a large shard's drivers.
 
 ### memory: memory and backlogs
 
@@ -553,6 +716,45 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [M2500](bugs/M2500-actors-kill-each-other.md): after a death, actors killed each other for memory, and lost calls.
 - [M2800](bugs/M2800-huge-call-waits-for-a-dead-machine.md): work that fits no machine's memory waits while any machine is away. **Still open, in whole or in part.**
 - [M2803](bugs/M2803-absent-machine-fails-work-by-memory.md): tasks, and any work during a drain, failed for memory that actors took.
+- [M7301](bugs/M7301-depth-stops-at-65535.md): a task's depth stopped at 65,535.
+- [M7302](bugs/M7302-generators-id-overflows.md): a generator's item overflows its ID.
+- [M7312](bugs/M7312-two-learners-double-a-lone-copys-wait.md): two learners doubled a lone copy's wait.
+
+### mending: `resume --reload`
+
+- [U7113](bugs/U7113-reload-then-death-kills-a-gpu-actor.md): reload then death kills a gpu actor.
+- [U7114](bugs/U7114-reload-then-death-resets-a-gpu-actors-state.md): reload then death resets a gpu actors state.
+- [U7115](bugs/U7115-reload-skips-an-item-that-a-helper-took.md): reload skips an item that a helper took.
+- [U7116](bugs/U7116-death-replays-a-mended-call-with-the-new-code.md): death replays a mended call with the new code.
+- [U7117](bugs/U7117-death-undoes-a-mend-of-a-lone-script.md): death undoes a mend of a lone script.
+- [U7118](bugs/U7118-reload-is-undone-by-arguments.md): reload is undone by arguments.
+- [U7119](bugs/U7119-reload-gives-lambdas-each-others-code.md): reload gives lambdas each others code.
+- [U7120](bugs/U7120-reload-mixes-up-a-closures-variables.md): reload mixes up a closures variables.
+- [U7121](bugs/U7121-reload-leaves-edits-out-in-silence.md): reload leaves edits out in silence.
+- [U7122](bugs/U7122-reload-misses-detached-actor.md): reload misses detached actor.
+- [U7123](bugs/U7123-reload-misses-a-jitted-function.md): reload misses a jitted function.
+- [U7124](bugs/U7124-reload-misses-a-vector-envs-children.md): reload misses a vector envs children.
+- [U7125](bugs/U7125-reload-misses-py-modules.md): reload misses py modules.
+- [U7126](bugs/U7126-reload-misses-a-folder-on-sys-path.md): reload misses a folder on sys path.
+- [U7127](bugs/U7127-reload-begins-the-training-again.md): reload begins the training again.
+- [U7128](bugs/U7128-resume-runs-a-file-for-each-paused-call.md): resume runs a file for each paused call.
+- [U7129](bugs/U7129-long-call-silently-begins-again-after-a-reload.md): long call silently begins again after a reload.
+- [U7130](bugs/U7130-job-stays-paused-for-a-cancelled-task.md): job stays paused for a cancelled task.
+- [U7131](bugs/U7131-cancelled-task-leaves-its-job-paused.md): cancelled task leaves its job paused.
+- [U7132](bugs/U7132-reload-cannot-import-a-new-helper.md): reload cannot import a new helper.
+- [U7133](bugs/U7133-reload-breaks-a-task-not-yet-run.md): reload breaks a task not yet run.
+- [U7134](bugs/U7134-reload-gives-a-new-method-no-super.md): reload gives a new method no super.
+- [U7135](bugs/U7135-tune-trial-pauses-and-cannot-be-mended.md): tune trial pauses and cannot be mended.
+- [U7136](bugs/U7136-pause-on-error-turns-savepoints-off.md): pause on error turns savepoints off.
+- [U7137](bugs/U7137-guard-around-env-step-stops-pausing.md): guard around env step stops pausing.
+- [U7800](bugs/U7800-reload-keeps-what-a-called-object-gave.md): a reload keeps what a called object gave to a constructor. **Still open, in whole or in part.**
+- [U7801](bugs/U7801-replay-keeps-an-old-result-or-the-wrong-numpy.md): `upwell replay` silently kept an old result, old `py_modules`, or the wrong NumPy.
+- [U7802](bugs/U7802-reload-misses-a-function-that-was-passed.md): reload misses a function that was passed.
+- [U7803](bugs/U7803-reload-misses-a-line-that-main-has-passed.md): reload misses a line that main has passed.
+- [U7804](bugs/U7804-reload-misses-loops-under-way.md): reload misses loops under way.
+- [U7805](bugs/U7805-reload-repeats-a-helpers-effect.md): reload repeats a helpers effect.
+- [U7806](bugs/U7806-reload-leaves-out-a-helpers-global.md): reload leaves out a helpers global.
+- [U7807](bugs/U7807-reload-refuses-a-learners-update.md): reload refuses a learners update.
 
 ### network: sockets and requests
 
@@ -575,6 +777,10 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [K1522](bugs/K1522-socket-leaves-its-group.md): a restored socket had left its multicast groups.
 - [R2303](bugs/R2303-logged-port-reset-a-connection.md): a port in a log cost an actor its connection.
 - [R3201](bugs/R3201-send-showed-a-lost-draw.md): a server was sent two keys for one request. **Still open, in whole or in part.**
+- [R7711](bugs/R7711-child-makes-local-posts-repeat.md): child makes local posts repeat. **Still open, in whole or in part.**
+- [R7712](bugs/R7712-child-at-the-machines-address-forgets-its-requests.md): child at the machines address forgets its requests.
+- [R7713](bugs/R7713-own-server-forgets-its-actors-requests.md): own server forgets its actors requests.
+- [R7718](bugs/R7718-child-on-a-handed-socket-forgets-its-requests.md): child on a handed socket forgets its requests.
 
 ### objects: refs, handles and lineage
 
@@ -594,6 +800,27 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#an-actor-that-lost-its-last-handle-in-mid-replay-went-on-without-its-history): an actor that lost its last handle in mid-replay went on without its history.
 - [Early](bugs/early.md#a-detached-actor-ended-because-it-had-been-looked-up): a detached actor ended because it had been looked up.
 
+### packages
+
+- [X7138](bugs/X7138-pinned-hash-is-checked-on-one-machine.md): pinned hash is checked on one machine.
+- [G7139](bugs/G7139-rebuilt-wheel-kills-a-recovered-actor.md): rebuilt wheel kills a recovered actor.
+- [G7140](bugs/G7140-new-job-runs-the-old-wheel.md): new job runs the old wheel.
+- [G7141](bugs/G7141-pythonpath-hides-a-pinned-package.md): pythonpath hides a pinned package.
+- [G7142](bugs/G7142-pre-in-a-file-is-ignored.md): pre in a file is ignored.
+- [G7143](bugs/G7143-projects-uv-settings-change-pip.md): projects uv settings change pip.
+- [G7144](bugs/G7144-passing-outage-of-the-index-fails-a-program-for-good.md): passing outage of the index fails a program for good.
+- [G7145](bugs/G7145-editable-package-loses-its-models.md): editable package loses its models.
+- [G7146](bugs/G7146-two-files-name-one-index.md): two files name one index.
+- [G7147](bugs/G7147-trusted-host-is-ignored.md): trusted host is ignored.
+- [G7148](bugs/G7148-dead-extra-index-stops-all.md): dead extra index stops all.
+- [G7149](bugs/G7149-pips-timeout-option-fails.md): pips timeout option fails.
+- [G7150](bugs/G7150-read-only-home-installs-nothing.md): read only home installs nothing.
+- [G7151](bugs/G7151-wheel-in-py-modules-lacks-its-needs.md): wheel in py modules lacks its needs.
+- [G7152](bugs/G7152-ignored-wheels-give-a-riddle.md): ignored wheels give a riddle.
+- [G7153](bugs/G7153-number-sign-in-a-folder-cuts-its-path.md): number sign in a folder cuts its path.
+- [G7719](bugs/G7719-version-with-a-leading-zero-installs-on-one-machine.md): version with a leading zero installs on one machine.
+- [G7720](bugs/G7720-wheel-in-py-modules-needs-its-neighbour.md): wheel in py modules needs its neighbour.
+
 ### partitions: broken links
 
 - [A7](bugs/A7-link-to-the-leader.md): one broken link stopped a driver for as long as it lasted.
@@ -609,6 +836,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [N2204](bugs/N2204-node-looks-its-name-up-once.md): a joining node looks its cluster's name up only once.
 - [Early](bugs/early.md#a-broken-link-between-two-living-nodes-stalled-work-for-as-long-as-it-lasted): a broken link between two living nodes stalled work for as long as it lasted.
 - [Early](bugs/early.md#on-a-full-network-deaths-spread-round-the-ring): on a full network, deaths spread round the ring.
+- [S7003](bugs/S7003-deaf-rack-drops-its-only-outside-copy.md): deaf rack drops its only outside copy.
 
 ### pickles: pickled checkpoints
 
@@ -638,6 +866,18 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#a-test-and-a-measurement-of-checkpoints-saw-none-and-passed): a test and a measurement of checkpoints saw none, and passed.
 - [Early](bugs/early.md#a-restored-actor-had-lost-part-of-its-state-in-silence): a restored actor had lost part of its state, in silence.
 - [Early](bugs/early.md#a-checkpoint-lost-an-actors-thread): a checkpoint lost an actor's thread.
+- [S7013](bugs/S7013-changed-global-has-its-old-address.md): changed global has its old address.
+- [K7704](bugs/K7704-pickle-drops-its-file-lock.md): pickle drops its file lock.
+- [K7705](bugs/K7705-pickle-parts-the-users-of-a-temporary-file.md): pickle parts the users of a temporary file.
+- [K7706](bugs/K7706-pickled-connection-opens-another-database.md): pickled connection opens another database.
+- [K7707](bugs/K7707-pickle-misplaces-a-growing-file.md): pickle misplaces a growing file.
+- [K7708](bugs/K7708-pickle-resets-what-its-readers-know.md): pickle resets what its readers know.
+- [K7709](bugs/K7709-pickled-reader-takes-another-file-by-its-inode.md): pickled reader takes another file by its inode.
+- [K7710](bugs/K7710-pickle-of-a-deserialized-database-does-not-load.md): pickle of a deserialized database does not load.
+- [K7722](bugs/K7722-pickle-drops-a-filelock.md): pickle drops a filelock.
+- [K7723](bugs/K7723-pickle-parts-stdout-and-stderr.md): pickle parts stdout and stderr.
+- [K7724](bugs/K7724-taking-a-pickle-drops-a-mapped-files-lock.md): taking a pickle drops a mapped files lock.
+- [K7725](bugs/K7725-pickle-waits-for-a-lock-that-it-had-given-up.md): pickle waits for a lock that it had given up.
 
 ### processes: child processes
 
@@ -674,6 +914,13 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [R2454](bugs/R2454-childs-interrupt-ends-the-worker.md): a child's SIGINT ended its parent's worker.
 - [Early](bugs/early.md#a-tasks-subprocess-could-not-write-to-its-standard-output): a task's subprocess could not write to its standard output.
 - [B5803](bugs/B5803-childs-change-logged-ahead-of-its-cut.md): a task raised for a change that its child had not yet made.
+- [S7010](bugs/S7010-forked-child-unmaps-its-own-memory.md): forked child unmaps its own memory.
+- [S7012](bugs/S7012-fork-beside-getenv-hangs.md): fork beside getenv hangs.
+- [M7109](bugs/M7109-inherited-pipe-stops-all-snapshots.md): inherited pipe stops all snapshots.
+- [R7700](bugs/R7700-polled-collective-gives-a-wrong-sum.md): polled collective gives a wrong sum.
+- [R7714](bugs/R7714-server-child-forgets-its-client-commands.md): server child forgets its client commands.
+- [R7715](bugs/R7715-skipped-command-never-feeds-its-pipe.md): skipped command never feeds its pipe.
+- [R7721](bugs/R7721-asking-whether-a-send-has-ended-hangs.md): asking whether a send has ended hangs.
 
 ### randomness: random numbers
 
@@ -689,7 +936,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [B6700](bugs/B6700-seeded-stream-shows-a-lost-draw.md): a recovery took back a number that a global generator had drawn, and a print or a send had shown.
 - [B6702](bugs/B6702-background-shows-a-lost-draw.md): native code showed what an actor's background had drawn, ahead of its save.
 - [B6703](bugs/B6703-background-never-turns-to-its-reserve.md): a file kept one native draw of an actor's own thread, and the actor had another.
-- [B6704](bugs/B6704-image-lets-out-inputs-that-the-chain-lacks.md): a savepoint let out printed draws that a recovery then took back.
+- [B6704](bugs/B6704-image-lets-out-inputs-that-the-chain-lacks.md): a savepoint let out printed draws that a recovery then took back. **Still open, in whole or in part.**
 
 ### replay
 
@@ -720,6 +967,9 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [B6100](bugs/B6100-warm-replay-gives-no-warning.md): a replay in a warm worker differed with no warning.
 - [Early](bugs/early.md#found-by-the-audits-of-ordinary-programs-and-by-make-chaos-beside-them): found by the audits of ordinary programs, and by `make chaos` beside them.
 - [Early](bugs/early.md#the-engines-own-reading-was-laid-at-an-actors-door): the engine's own reading was laid at an actor's door.
+- [M7103](bugs/M7103-task-with-a-local-index-fails-after-a-death.md): task with a local index fails after a death. **Still open, in whole or in part.**
+- [M7306](bugs/M7306-append-raises-index-error.md): an append raised the engine's own `IndexError`.
+- [F7418](bugs/F7418-reader-misses-new-weights-without-births.md): with no births, a recovered reader missed a change in place.
 
 ### run: workers that are used again
 
@@ -776,6 +1026,13 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#overflow-that-fed-itself): overflow that fed itself.
 - [Early](bugs/early.md#nice-workers-that-gave-way-to-nobody): nice workers that gave way to nobody.
 - [Early](bugs/early.md#a-helpers-window-went-below-zero-and-its-shard-panicked): a helper's window went below zero, and its shard panicked.
+- [M7100](bugs/M7100-returning-node-stops-the-run.md): returning node stops the run.
+- [M7101](bugs/M7101-rounded-request-starves-its-child.md): rounded request starves its child.
+- [M7108](bugs/M7108-third-loss-strands-actors-for-good.md): third loss strands actors for good.
+- [M7111](bugs/M7111-waiting-groups-are-quadratic.md): waiting groups are quadratic.
+- [M7303](bugs/M7303-recovered-actors-fill-the-survivors.md): recovered actors filled the machines that were left.
+- [M7304](bugs/M7304-kernel-kills-a-node-before-its-workers.md): the kernel killed a node before its workers.
+- [M7311](bugs/M7311-nearly-full-survivors-take-one-actor-a-minute.md): nearly full survivors take one actor a minute.
 
 ### security
 
@@ -789,6 +1046,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [X8](bugs/X8-saved-recording.md): `upwell replay --save` wrote secrets for all to read.
 - [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.
 - [X97](bugs/X97-secret-in-a-savepoint.md): a short task's secret reached the disks in a savepoint.
+- [X7054](bugs/X7054-job-client-shows-secrets-to-other-users.md): job client shows secrets to other users.
 
 ### shared_memory
 
@@ -799,6 +1057,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [K371](bugs/K371-segment-outlives-its-actor.md): a segment of shared memory outlives the actor that made it.
 - [K372](bugs/K372-late-tracker-removes-a-segment.md): a dead worker's resource tracker removes the segment of its restored actor.
 - [K1523](bugs/K1523-system-v-memory.md): a restored process lacked its System V memory.
+- [F7401](bugs/F7401-restored-tracker-removes-a-segment.md): a restored resource tracker removed its successor's segment.
 
 ### sqlite
 
@@ -828,6 +1087,12 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F4400](bugs/F4400-cut-waits-for-its-waiter.md): a cut waited for the statement that waited for it.
 - [R87](bugs/R87-threads-name-as-a-key.md): a replay's work used what belonged to another thread.
 - [R283](bugs/R283-cancelled-task-committed-after-its-rollback.md): a cancelled task that had rolled back went on to commit.
+- [F7050](bugs/F7050-sqlite-rows-come-twice-on-a-second-return.md): sqlite rows come twice on a second return.
+- [F7703](bugs/F7703-sql-functions-are-not-called-in-a-replay.md): sql functions are not called in a replay. **Still open, in whole or in part.**
+- [F7716](bugs/F7716-replayed-connection-follows-a-link-that-has-moved-on.md): replayed connection follows a link that has moved on.
+- [F7717](bugs/F7717-replay-repeats-what-an-sql-function-did.md): replay repeats what an sql function did.
+- [F7726](bugs/F7726-sql-function-keeps-all-its-arguments.md): sql function keeps all its arguments.
+- [F7727](bugs/F7727-replayed-sql-function-reads-other-inputs.md): replayed sql function reads other inputs.
 
 ### steps: retries, cancellation and generators
 
@@ -874,12 +1139,20 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#calls-began-after-exit_actor): calls began after `exit_actor()`.
 - [Early](bugs/early.md#two-kills-were-taken-for-a-fatal-input): two kills were taken for a fatal input.
 - [Early](bugs/early.md#an-actor-died-for-good-when-all-of-its-nodes-workers-were-killed-at-once): an actor died for good when all of its node's workers were killed at once.
+- [S7000](bugs/S7000-exit-drops-submitted-calls.md): exit drops submitted calls.
+- [S7006](bugs/S7006-crash-is-blamed-on-the-call-before.md): crash is blamed on the call before.
+- [S7007](bugs/S7007-ending-actor-passes-the-gate.md): ending actor passes the gate.
+- [M7102](bugs/M7102-cancelled-calls-freeze-their-node.md): cancelled calls freeze their node.
+- [M7106](bugs/M7106-sixty-fifth-kill-fails-a-long-task.md): sixty fifth kill fails a long task.
+- [S7204](bugs/S7204-cancel-overtakes-its-call.md): a cancellation overtook its call, and was dropped.
+- [S7205](bugs/S7205-cancel-drops-the-clean-up-calls.md): a cancellation reached the calls that cleaned up after it.
+- [S7210](bugs/S7210-snapshots-were-no-progress.md): four kills ended a script that got further each time.
 
 ### storage: logs, blobs and full disks
 
 - [F2105](bugs/F2105-native-sync-fails-in-silence.md): a sync that failed after a native change was ignored.
 - [M1](bugs/M1-small-values.md): small values that are put kill nodes.
-- [M6801](bugs/M6801-full-tmpfs-refuses-slowly.md): a full node in `tmpfs` takes a minute to refuse a batch of puts.
+- [M6801](bugs/M6801-full-tmpfs-refuses-slowly.md): a full node in `tmpfs` takes a minute to refuse a batch of puts. **Still open, in whole or in part.**
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
 - [O10](bugs/O10-drain-while-needed.md): a draining node exited just when it was needed.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
@@ -920,6 +1193,11 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#a-node-tried-to-write-a-blob-that-it-had-removed): a node tried to write a blob that it had removed.
 - [Early](bugs/early.md#the-simulators-audit-jumped-the-clocks-before-its-hold-was-saved): the simulator's audit jumped the clocks before its hold was saved.
 - [Early](bugs/early.md#a-put-waited-for-ever-after-its-only-file-was-damaged): a put waited for ever after its only file was damaged.
+- [M7098](bugs/M7098-hung-data-disk-stops-the-whole-node.md): hung data disk stops the whole node.
+- [M7099](bugs/M7099-frozen-log-disk-stops-its-node.md): frozen log disk stops its node.
+- [M7300](bugs/M7300-actor-that-logs-meets-a-frozen-disk.md): an actor that logs meets a frozen disk.
+- [M7305](bugs/M7305-node-stays-disk-full-for-good.md): a node whose disk its program had filled once stayed out for good.
+- [M7310](bugs/M7310-killing-a-stuck-logger-stops-its-node.md): killing a stuck logger stops its node.
 
 ### upgrades
 
@@ -930,3 +1208,4 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
 - [O1127](bugs/O1127-half-kept-first-release.md): half a copy of the first release passed for whole.
 - [O1710](bugs/O1710-upgrade-kills-a-queues-maker.md): an upgrade killed an actor that had made a `Queue`.
+- [S7005](bugs/S7005-upgrade-kills-work-that-made-a-queue.md): upgrade kills work that made a queue.

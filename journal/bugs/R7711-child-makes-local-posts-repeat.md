@@ -8,6 +8,6 @@
 
 **Options.** To ask who owns the listening socket would take a child's container, or its daemon, for a stranger, and then lose its state in silence. So the doubt is settled the other way.
 
-**Left.** A stranger's server on this machine that was started after the child is still sent its requests again.
+**Left.** A stranger's server on this machine that was started after the child is still sent its requests again (`later_server_is_taken_for_a_child.py`).
 
 **Test.** `tests/bugs/network/child_makes_local_posts_repeat.py`.

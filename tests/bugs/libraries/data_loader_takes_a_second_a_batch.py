@@ -1,4 +1,5 @@
 # Bug B7155: open.
+# Symptom: " s on a cluster, and "
 """Broken PROMISE of speed, with no fault. One call of an actor reads 20 small batches from a `DataLoader` with two
 workers. Seen: about a second for each batch, inside the one call. On a private node the whole call takes under a
 second. A training job had no warning in two minutes; another had one that blamed `getrandom`. Right: a few snapshots

@@ -1,4 +1,6 @@
-# Bug M7112: open.
+# Bug S4552: open.
+# Symptom: "three nodes are left, with 203 shards"
+# It takes a minute or so.
 """Spot machines come and go, ten at a time, each with a new ID, as under `upwell slurm --join`. Every one leaves its
 empty shard for good, even after `upwell forget --all`, so each join costs more than the last. Right: the cost
 follows the living nodes. The control brings the same IDs back.
