@@ -106,6 +106,13 @@ LAB = """\
         def linear(self): return 29
         def __hash__(self): return 30
 
+    task = ray.remote(num_cpus=0)
+    def first(): return 31
+    def second(): return 32
+    @task
+    def third(): return 33
+    ONE, TWO = ray.remote(num_cpus=0)(first), task(second)
+
     async def poll():
         while await ready(): print(28)
     def begin(): asyncio.create_task(poll())
@@ -139,6 +146,9 @@ def obstacles(old, new, progress=PROGRESS):
         ("step + bonus", "step - bonus"),
         ("key=lambda it: it[0])", "key=lambda it: it[len(rows)]) + min(rows, key=lambda it: -it)"),
         ("return 18", "return 0"),
+        ("return 31", "return 0"),
+        ("return 32", "return 0"),
+        ("return 33", "return 0"),
         ("yield 20", "yield 0"),
         ("goal = 22", "goal = 0"),
         ("class Reach(World):", "class Reach(World):\n    def step(self): return super().step()"),
@@ -200,7 +210,7 @@ def test_an_edit_of_a_kind_that_is_exact_is_accepted(old, new):
 )
 def test_any_other_is_refused_by_name(old, new, expected):
     found = obstacles(old, new)
-    assert any(expected in it for it in found), found
+    assert len(found) == 1 and expected in found[0], found
 
 
 @pytest.mark.parametrize(

@@ -131,9 +131,16 @@ class Uses:
             return self.is_transparent(file, decorator.args[0])
         word, callee = name_of(decorator), decorator.func if isinstance(decorator, ast.Call) else decorator
         own = [it for it in self._sources.nodes_named(word, file.path) if isinstance(it[1], Definition)]
-        if word in _TRANSPARENT and (word != "main" or file.library_of(callee)):
+        if (word in _TRANSPARENT and (word != "main" or file.library_of(callee))) or self._makes_remote(file, callee):
             return True
         return bool(own) and not file.library_of(callee) and all(_keeps_nothing(*it) for it in own)
+
+    def _makes_remote(self, file: File, callee: ast.expr) -> bool:
+        """Whether it is `remote(num_cpus=0)` or the like, or a name for that."""
+        named = self._sources.nodes_named(name_of(callee), file.path) if not isinstance(callee, ast.Call) else ()
+        stored = [it for _, it in named if isinstance(getattr(it, "ctx", None), ast.Store)]
+        values = [getattr(parent_of(it), "value", None) for it in stored] or [callee]
+        return all(isinstance(it, ast.Call) and name_of(it) == "remote" and not it.args for it in values)
 
     def keepers_of(self, edited: Name) -> Iterator[str]:
         """Of its results, of a trace of it, or of a run of it that does not end."""
@@ -308,6 +315,8 @@ class Uses:
                 yield from [_Use(file, node, runs=name.kind is Kind.VALUE, others=others)] * is_own
             elif isinstance(node, ast.Name | ast.Attribute) and _may_mean(file, node, name):
                 use = _use_of(file, node, name.kind)
+                if use.taker and self._makes_remote(file, use.taker.func):
+                    use = _Use(file, use.node, is_submitted=True)
                 use = use._replace(others=(*use.others, *self._parameters_given(use)))
                 # Many objects have data under the name of another's method, and an actor's are called by `remote`.
                 is_doubtful = (
