@@ -6,6 +6,6 @@
 
 **Fix.** An actor that has threads or coroutines, and holds no resources, is not suspended: that would free nothing.
 
-**Left.** One that holds resources still is.
+**Still open.** One that holds resources still is (`tests/bugs/jobs/dead_scripts_server_with_a_core_is_suspended.py`). It should be only once its room is wanted, which has not been tried.
 
 **Test.** `tests/bugs/jobs/dead_scripts_busy_actor_is_suspended.py`.
