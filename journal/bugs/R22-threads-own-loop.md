@@ -92,4 +92,4 @@ Nor was the call that stood still ever explained. It may only have been slow: th
 
 ## A timeout that ran during a save
 
-At a load of 100 the program timed out before its kill, with every loop waiting in `connect` for a snapshot. So a call that "stood still" can be mere slowness: each of its connections and commands takes a snapshot. The same wait explains `ConnectTimeout`, and that is [fixed](R7505-save-uses-up-a-loops-timeout.md). `ReadError` was not seen again, and is not traced.
+At a load of 100 the program timed out before its kill, with every loop waiting in `connect` for a snapshot. So a call that "stood still" can be mere slowness: each of its connections and commands takes a snapshot. The same wait explains `ConnectTimeout`, which is [R7505](R7505-save-uses-up-a-loops-timeout.md). `ReadError` was not seen again, and is not traced.

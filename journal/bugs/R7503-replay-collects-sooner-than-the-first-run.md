@@ -4,7 +4,7 @@
 
 **Cause.** A collection that changes a weak container is an escape. But the first run had had none yet, and a replay allocates otherwise, and came to one sooner. To notice an event as it happens is too late for one that a replay can bring forward.
 
-**Fix.** The collector does not run by itself while turns are replayed (`_worker/concurrency/collector.py`). That is exact, since any collection that the program could have noticed would have brought a snapshot.
+**Fix.** The collector does not run by itself while turns are replayed (`_worker/replay/collector.py`). That is exact, since any collection that the program could have noticed would have brought a snapshot.
 To make an escape of each addition to a weak container would have slowed such an actor for good, and would not cover `__del__`.
 
 **Left.** A replay whose memory grows by 512 MB collects again, since the first run may have freed large cycles. A plain actor, a task with turns and an actor that comes back from a pickle collect as before.

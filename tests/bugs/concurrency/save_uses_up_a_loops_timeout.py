@@ -1,4 +1,5 @@
-# Bug R7505: fixed.
+# Bug R7505: open.
+# Symptom: "ConnectTimeout"
 """ERROR in place of a result; one pause, or a slow snapshot. An actor's call makes a request on a loop of its own, with
 httpx's usual timeouts. Its `connect` waits for a save, which takes seven seconds since its node stands still. The
 request then raises `ConnectTimeout`, though the server was there all along. Right: it is answered.

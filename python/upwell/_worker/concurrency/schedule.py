@@ -10,9 +10,9 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._native import InputLog, Nondeterminism, Recorder
-from upwell._worker.concurrency.collector import CollectorPause
 from upwell._worker.concurrency.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
 from upwell._worker.replay import escapes
+from upwell._worker.replay.collector import CollectorPause
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, TaskContext

@@ -20,7 +20,7 @@ from upwell._core.recording import site_of
 from upwell._native import Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import appends, locks, races, spawning, thread_names
+from upwell._worker.replay import appends, collector, locks, races, spawning, thread_names
 
 if TYPE_CHECKING:
     from upwell._native import InputStream
@@ -44,6 +44,7 @@ running = _Running()
 
 def install() -> None:
     races.install()
+    collector.install()
     _follow_threads()
     if sys.version_info >= (3, 13):
         _join_by_locks()

@@ -34,14 +34,10 @@ from upwell._worker.replay import (
     open_transactions,
     pids,
     races,
-    wakeups,
 )
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
-
-_NOTABLE_SAVE_S = 0.01
-"""One that waits for an output snapshot may take seconds, in which an event loop stands still."""
 
 _INLINE_BYTES = 32 << 10
 """What is larger goes to the object store..."""
@@ -325,10 +321,7 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     has_marker = prepare_save(path, is_done=is_done, waits=waits)
     # A replay's scratch is no new change. To turn to an output snapshot for it would leave it lying.
     follows_up = follows_up or bool(path and disks.is_remade(path))
-    began_s = time.monotonic()
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
-    if (waited_s := time.monotonic() - began_s) > _NOTABLE_SAVE_S:
-        wakeups.put_off_timeouts(waited_s)
 
 
 def prepare_save(path: str | None, *, is_done: bool, waits: bool) -> bool:

@@ -461,7 +461,7 @@ def _order_of(loop: Any) -> _Order | None:
 
 
 def put_off_timeouts(seconds: float) -> None:
-    """This thread has waited so long for a save, or for others to be replayed. Its requests must not time out."""
+    """This thread has waited so long for the replay of others. Its requests must not time out for that."""
     get_loop = getattr(sys.modules.get("asyncio"), "_get_running_loop", None)
     if get_loop and (order := _order_of(get_loop())) and order.loop:
         order.put_off_timeouts(seconds)
