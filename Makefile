@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml deploy/guided/upwell.profdata $(
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build profile test test-short test-last test-long test-tools lint lint-source lint-imports lint-stub test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
-.PHONY: first-release second-release third-release fourth-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
+.PHONY: first-release second-release third-release fourth-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools disk-tools system-tools micromamba check-arm64
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
@@ -36,7 +36,7 @@ test:
 	$(SIDE_BY_SIDE) build lint test-rust site fourth-release
 	$(MAKE) --no-print-directory --keep-going test-short test-last
 
-test-short: build .venv/short-tools
+test-short: build .venv/short-tools disk-tools
 	grep '^[^#]' tests/short-suite.txt | xargs --delimiter '\n' \
 		$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) * 3 + 7) / 8 ))) --durations 10 -m "not alone and not heavy"
 
@@ -246,12 +246,17 @@ micromamba:
 rust-tools:
 	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 
+# One test of the short suite gives each node a disk of its own. Without root it is skipped.
+disk-tools:
+	@[ $$(id -u) != 0 ] || PATH=$$PATH:/usr/sbin:/sbin which ip mkfs.ext4 > /dev/null || { apt-get update && \
+		DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends iproute2 e2fsprogs; }
+
 # The dashboard is tested in a real browser, /metrics by a real Prometheus, and faults on real links and disks.
 # Installing them needs root.
 system-tools:
-	@PATH=$$PATH:/usr/sbin:/sbin which chromium chromedriver prometheus promtool ip nft mkfs.ext4 openssl slurmd slurmctld srun strace \
+	@PATH=$$PATH:/usr/sbin:/sbin which chromium chromedriver prometheus promtool ip nft mkfs.ext4 openssl slurmd slurmctld srun strace bindfs \
 		> /dev/null || { apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
-		chromium chromium-driver prometheus iproute2 nftables e2fsprogs openssl slurmd slurmctld slurm-client strace; }
+		chromium chromium-driver prometheus iproute2 nftables e2fsprogs openssl slurmd slurmctld slurm-client strace bindfs; }
 
 # After a change to the dependencies in pyproject.toml. PIN_FLAGS=--upgrade moves every pin.
 pins: .venv/dev-tools

@@ -197,3 +197,26 @@ A second comparison, of `0f60325f` and with Ray 2.61 in turn, fell on a host tha
 | `5b4d25da` | 38.4, 34.2, 36.8 | 19, 24, 23 | 25, 27, 28 |
 | `0f60325f` | 30.3, 35.7, 22.3 | 22, 18, 31 | 26, 21, 39 |
 | Ray | 28.8, 24.2, 17.5 | 3,909, 5,123, 14,710 | 34, 42, 74 |
+
+## The fixes after 0.3.0
+
+`3b55ab47` and `6450ca2e` took turns on a machine of 32 cores that ran nothing else, three times each. Every answer was right. The fixes were timed only together, and those after `6450ca2e` not at all.
+The host kept the machine's cores waiting, most in the first pair, so only the second pair is of a quiet machine.
+
+| | `3b55ab47` | `6450ca2e` |
+|---|---|---|
+| Seconds that the cores waited for the host | 60, 1, 5 | 29, 1, 12 |
+| `benchmarks.training --seconds 20`: useful, % | 59.8, 69.5, 68.2 | 62.6, 69.2, 65.4 |
+| A task's p99, ms | 10.7, 4.9, 5.4 | 11.1, 6.6, 8.8 |
+| An actor call's p99, ms | 16.7, 5.8, 7.1 | 12.3, 6.6, 9.5 |
+| `benchmarks.interfaces`: a threaded actor's call, ms | 0.68, 0.64, 0.54 | 0.62, 0.52, 0.57 |
+| An async actor's | 0.71, 0.64, 0.59 | 0.68, 0.54, 0.65 |
+| `benchmarks.writes`: a call that appends, ms | 0.68, 0.70, 0.62 | 0.77, 0.58, 0.66 |
+| One that opens its log each time | 3.1, 3.1, 2.6 | 3.4, 2.8, 3.1 |
+| One that writes a checkpoint of 1 MB | 7.7, 7.9, 6.3 | 9.1, 7.4, 8.6 |
+| A job that does nothing | 470, 418, 358 | 432, 407, 451 |
+| `benchmarks.environments 20`: the first task, s | 1.5, 1.1, 1.2 | 2.5, 2.2, 2.4 |
+| The first on another node | 1.2, 1.0, 1.2 | 2.3, 2.2, 2.4 |
+
+**The tasks' p99 is worse in every pair,** by 1.7 ms in the quiet one. The likely cause is that [a task's result now waits for its appends](holding-back-appends.md), as one reward in eight does. That was not timed alone.
+The guided build's profile is also stale. pip takes twice as long as uv did in its place. The other differences lie within the spread of the runs.

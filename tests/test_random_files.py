@@ -3,6 +3,7 @@
 Each test runs one batch of `bugs/tools/random_files/generator.py`, which says how to cut a wrong program down.
 """
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +12,8 @@ import pytest
 
 GENERATOR = Path(__file__).parent / "bugs/tools/random_files/generator.py"
 BATCH = 24
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root may mount disks")
 
 
 def check(first_seed, count, faults, disks, out):
