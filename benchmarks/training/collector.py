@@ -10,13 +10,13 @@ from .engines import Engine
 LAST_FETCH_TIMEOUT_S = 30
 
 
-def _excerpt_or_nothing(api, ref) -> bytes:
-    """Calls that have no samples count as unfinished. That must not cost the run its verdict."""
+def _excerpt_or_mark(api, ref) -> bytes:
+    """The run's answers are still checked. A sample of no simulator's stands in, so that the report has the loss."""
     try:
         return api.get(ref, timeout=LAST_FETCH_TIMEOUT_S)
     except Exception as error:
         print(f"Some timings could not be fetched: {error}", file=sys.stderr)
-        return b""
+        return b"\xff" * trace.SAMPLE.itemsize
 
 
 class Collector:
@@ -39,7 +39,7 @@ class Collector:
         self.fetch()
         api = Engine(self._engine_name, declared=False).api
         ready, _ = api.wait(self._excerpts, num_returns=len(self._excerpts), timeout=LAST_FETCH_TIMEOUT_S)
-        return np.frombuffer(b"".join(_excerpt_or_nothing(api, ref) for ref in ready), trace.SAMPLE)
+        return np.frombuffer(b"".join(_excerpt_or_mark(api, ref) for ref in ready), trace.SAMPLE)
 
     def clean_up(self) -> list:
         engine = Engine(self._engine_name, declared=False)

@@ -2,7 +2,6 @@
 
 import itertools
 import secrets
-import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -54,9 +53,10 @@ def judge(
     samples = np.concatenate([np.empty(0, trace.SAMPLE), *work.remotes(setup.engine, setup.declared).api.get(pieces)])
     samples["call"] -= np.uint64(trace.call_id(trace.Kind(0), setup.first_simulator, 0))
     is_ours = trace.split_call_id(samples["call"])[1] < len(record.episodes)
+    verdict = check(record, seeds)
     if not is_ours.all():
-        print(f"{np.count_nonzero(~is_ours)} timings are damaged, and are left out", file=sys.stderr)
-    return figures.tally(record, check(record, seeds), samples[is_ours], window, spared)
+        verdict.problems.append(f"{np.count_nonzero(~is_ours)} timings, or excerpts of them, are damaged or lost")
+    return figures.tally(record, verdict, samples[is_ours], window, spared)
 
 
 class Driver:

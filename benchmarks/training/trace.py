@@ -103,9 +103,9 @@ def take(folder: str, ticket: str) -> bytes:
         spans = {name: (int(start), int(end)) for name, start, end in map(str.split, taken)}
         if ticket not in spans:
             size = file.seek(0, os.SEEK_END)
+            _, taken_to = next(reversed(spans.values()), (0, 0))
             # A span that ends beyond the file is from before a reboot.
-            taken_to = max((end for _, end in spans.values() if end <= size), default=0)
-            spans[ticket] = taken_to, size - size % SAMPLE.itemsize
+            spans[ticket] = taken_to if taken_to <= size else 0, size - size % SAMPLE.itemsize
             print(ticket, *spans[ticket], file=taken)
         start, end = spans[ticket]
         samples = np.frombuffer(bytearray(os.pread(file.fileno(), end - start, start)), SAMPLE)

@@ -77,7 +77,7 @@ class Notes(Reader):
 
 def stay_until_upgraded(name):
     """From 0.3.0 on, a task's snapshot that may hold a secret does not outlast a stop of all nodes (R540)."""
-    with upwell.unrecorded(**({} if upwell.__version__ < "0.3" else {"saves": True})):
+    with upwell.unrecorded(**({} if upwell.__version__.startswith(("0.1.", "0.2.")) else {"saves": True})):
         with open(folder / f"{name}.began", "a") as began:
             began.write(".")
         while not (folder / "upgraded").exists():
