@@ -91,6 +91,9 @@ class JobNotes:
     def runs(self, driver: str, result: bytes) -> None:
         """The job is listed from now on, and ends with this result."""
 
+    def challenged(self, driver: str) -> None:
+        """Frees that one's name, if it has claimed one and has not got as far as its script."""
+
     def identified(self, driver: str, program: str) -> None:
         """By the ID that its runtime context gives."""
 

@@ -67,6 +67,8 @@ pub enum JobNews {
     },
     /// The ID by which its own code knows the job. From now on its name is kept for as long as it is listed.
     Identified(String),
+    /// Another wants its name. It gives that up, and is no job, if its submitter has not got as far as its script.
+    Challenged,
 }
 
 /// The part of the cluster that a job waits for, and that is counted as its own while it runs.

@@ -69,6 +69,10 @@ impl JobNotes {
         self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Runs(ObjectId::from_bytes(result)))).or_raise()
     }
 
+    fn challenged(&self, driver: &str) -> PyResult<()> {
+        self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Challenged)).or_raise()
+    }
+
     fn identified(&self, driver: &str, program: String) -> PyResult<()> {
         self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Identified(program))).or_raise()
     }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import os
 import signal
 import sys
@@ -15,11 +16,11 @@ from upwell import _launch
 from upwell._commands import script, submitted_folders
 from upwell._commands.projects import Project, Refusal, owner
 from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
-from upwell._core import interpreters, marks, script_files
-from upwell._core.process import Attachment, attached, process
+from upwell._core import interpreters, marks, names, script_files
+from upwell._core.process import Attachment, attached, current_address, process
 from upwell._core.sources import importer, storing
 from upwell._driver.printing import Printer, listeners
-from upwell._native import Failure, JobNotes
+from upwell._native import Failure, JobNotes, listing
 from upwell.exceptions import ActorAlreadyExistsError, ObjectExpiredError, RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -27,8 +28,9 @@ _WARNINGS_PERIOD_S = 1.0
 _STOP_TIMEOUT_S = 5.0
 """For one round of stopping a whole job. The command then looks at what is left."""
 _NODE_TIMEOUT_S = 15.0
-_NAME_TRIES, _NAME_GAP_S = 10, 0.3
-"""The name of a job that has just been deleted may still be on its way back to the registry."""
+_CHALLENGE_AFTER_S = 3.0
+"""A name may be on its way back from a deleted job, or be that of one whose submitter is about to finish."""
+_NAME_GAP_S = 0.5
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 _OWN_NAME = "<upwell>"
@@ -62,20 +64,38 @@ def submit(project: Project) -> str:
     notes.identified(driver, program.job)
     if project.claim:
         tickets.append(upwell.ObjectRef.from_hex(notes.queued(driver, upwell.put(None)._id, project.claim)))
-    host = _new_host(project.name, tickets)
+    host, claimed_at_s = _new_host(project.name, tickets)
     with upwell.batch():
         result = script.submit(host, project.path, project.source, project.argv, project.entry)
         notes.runs(driver, result._id)
         session.flush()  # A job whose last note is lost is dropped when this driver leaves.
+    if project.name and time.time() > claimed_at_s + _CHALLENGE_AFTER_S / 2 and _has_been_dropped(driver):
+        raise Refusal(f"the name {project.name} has gone to another job, since this command was held up")
     return result.hex()
 
 
-def _new_host(name: str | None, tickets: list[upwell.ObjectRef[Any]]) -> Any:
-    for _ in range(_NAME_TRIES):
-        with contextlib.suppress(ActorAlreadyExistsError):
-            return script.new_host(name, *tickets)
-        time.sleep(_NAME_GAP_S)
+def _new_host(name: str | None, tickets: list[upwell.ObjectRef[Any]]) -> tuple[Any, float]:
+    """With the time from which it may have had the name."""
+    holder, key = None, names.key(names.ACTOR, name or "", names.OF_JOBS)
+    for _ in range(2):
+        for _ in range(int(_CHALLENGE_AFTER_S / _NAME_GAP_S) + 1):
+            began_s = time.time()
+            with contextlib.suppress(ActorAlreadyExistsError):
+                return script.new_host(name, *tickets), began_s
+            holder = holder or names.look_up(key)
+            time.sleep(_NAME_GAP_S)
+        if holder:  # Its submitter may have died half way, and would keep the name for as long as it might return.
+            JobNotes(attached().session).challenged(holder[0]._id.hex()[:_DRIVER_DIGITS])
     raise Refusal(f"the name {name} is taken. `upwell list jobs` shows by which job, and `upwell delete` frees it")
+
+
+def _has_been_dropped(driver: str) -> bool:
+    while True:
+        found = json.loads(listing(current_address(), "jobs"))
+        is_listed = any(row.get("driver") == driver and row["owner"] for row in found["rows"])
+        if is_listed or not any(map(driver.startswith, found["silent"])):  # Its ID begins with its shard's.
+            return not is_listed
+        time.sleep(_NAME_GAP_S)
 
 
 def is_job(job: str) -> bool:

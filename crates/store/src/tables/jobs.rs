@@ -224,7 +224,11 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
                 d.effects.push(Effect::JobEnded(driver));
             }
         }
-        JobNews::Deleted => {}
+        JobNews::Challenged if job.results.is_none() => {
+            note_departure(d, driver);
+            orphan_sets::expel_own(d, driver);
+        }
+        JobNews::Deleted | JobNews::Challenged => {}
         JobNews::Queued { ticket, value, claim } => {
             if job.turn.is_none() && ticket.task.caller == driver && !d.tables.objects.contains(ticket) {
                 job.turn = Some(Turn { claim, standing: Standing::Queued, since_ms: at_ms });

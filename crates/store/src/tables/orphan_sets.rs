@@ -170,6 +170,11 @@ fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>, mode: &ActorMess
     }
 }
 
+/// The actors that the driver itself has made.
+pub(super) fn expel_own(d: &mut Delivery, driver: CallerId) {
+    end_all(d, d.tables.orphan_sets.made.get(&driver).cloned(), &ActorMessage::Expel);
+}
+
 pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
     d.effects.extend(d.tables.orphan_sets.made.contains_key(&driver).then_some(Effect::Departed(driver)));
 }
