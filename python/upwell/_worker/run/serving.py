@@ -33,6 +33,7 @@ from upwell._native import (
 from upwell._remote.extras import CallOptions
 from upwell._remote.interface import ActorExit
 from upwell._worker import drill
+from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
 from upwell._worker.checkpoint.pickle import actor_state
@@ -149,6 +150,8 @@ class Worker:
         return self._task_context.is_cancelled(run.id) and not actor.has_begun_before(run.id)
 
     def _checkpoint(self, actor: ActorInstance, order: Checkpoint) -> None:
+        if own_files.may_be_ahead():
+            return self._session.checkpoint(None)
         actor.look_for_gpu()
         state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:
@@ -224,6 +227,7 @@ class Worker:
             if kind == "task" and not CallOptions.decode(run.call_options).max_calls:
                 self._task_context.retire()
         results: list[Outgoing | Failure]
+        find: Callable[[], Any] | None = None
         try:
             failed = None
             if needed or type(args) is not bytes:
@@ -239,10 +243,11 @@ class Worker:
                 else:
                     function = actor.begin_call(run, label)
                     if process.mender:
+                        find = functools.partial(actor.method, label)  # An edit may override it.
                         if actor.midway is not None:
                             args, *needed = actor.midway.arguments
                             opened = label, returns, args, needed
-                            function = process.mender.resuming(run, functools.partial(actor.go_on, label), function)
+                            find = process.mender.resuming(run, functools.partial(actor.go_on, label), find)
                         actor.marks.arguments = args, *needed
                     elif actor.midway is not None:
                         function, args = actor.go_on, pickle.dumps((label,))
@@ -260,7 +265,7 @@ class Worker:
                     digest_of = nondeterminism.shim_for(run, results) if actor else None
                 else:
                     task_run = self._prepare(run, opened, function, begin)
-                    results, digest_of = complete(task_run.perform(lambda: function))
+                    results, digest_of = complete(task_run.perform(find or (lambda: function)))
                     checkpoint = task_run.checkpoint
         except SystemExit:
             self._output.finish_lines()
