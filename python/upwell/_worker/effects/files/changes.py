@@ -500,7 +500,7 @@ class _Change:
     def _has_taken(self, source: str, intent: _Intent) -> bool:
         """Whether the lost attempt has moved or removed it. Another file may have its name by now."""
         is_gone = not disks.exists(source)
-        is_rebuilt = owned.is_rebuilt(source) or owned.is_rebuilt(self._path)
+        is_rebuilt = (owned.is_rebuilt(source) and not disks.is_remade(source)) or owned.is_rebuilt(self._path)
         is_rebuilt |= disks.is_put_back(source) and not self._is_move
         if intent.removed and not is_rebuilt and not disks.is_another(source, intent.disk):
             if self._is_move and disks.is_at(intent.removed, self._path):
