@@ -52,10 +52,12 @@ def submit(name, *flags, script="train.py"):
 
 
 def job(name):
-    """It is not listed for a moment after its node has died."""
-    return until(
-        lambda: [row for row in json.loads(command("list", "jobs", "--json", show=False)[1]) if row["name"] == name]
-    )[0]
+    """It is not listed for a moment after its node has died, and a notice of that then goes to stderr."""
+
+    def rows():
+        return json.loads(subprocess.run([UPWELL, "list", *CLUSTER, "jobs", "--json"], stdout=subprocess.PIPE).stdout)
+
+    return until(lambda: [row for row in rows() if row["name"] == name])[0]
 
 
 def until(is_so, seconds=60):
