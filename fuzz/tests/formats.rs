@@ -23,8 +23,8 @@ const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/protocol/fo
 const RELEASED: [(u32, u64); 4] =
     [(35, 650943040602241207), (36, 9240088747452874188), (37, 1402722348908806564), (38, 14682200155540525747)];
 
-/// Numbers that have grown, each with the bits that it had at first.
-const WIDENED: [(&str, u32); 1] = [("depth", 16)];
+/// Numbers that have grown, each with the bits that it had at first and those that it has now.
+const WIDENED: [(&str, u32, u32); 1] = [("depth", 16, 32)];
 
 /// Every type that is encoded by itself is here, since bytes inside another are opaque to it.
 const ROOTS: [Root; 13] = [
@@ -96,7 +96,10 @@ impl Choices for Script {
 
     /// It follows from the field's name, so that two fields cannot change places unseen. Its size shows its width.
     fn number(&mut self, site: Site, bits: u32) -> u64 {
-        let bits = WIDENED.iter().find(|(field, _)| *field == site.field).map_or(bits, |(_, first)| *first);
+        let bits = WIDENED.iter().find(|(field, ..)| *field == site.field).map_or(bits, |(field, first, now)| {
+            assert_eq!(bits, *now, "the width of {field} has changed");
+            *first
+        });
         xxh3_64_with_seed(site.field.as_bytes(), site.inside) & 0x7f | 1 << (bits / 2).min(63)
     }
 

@@ -65,7 +65,8 @@ impl Simulation {
 
     pub(crate) fn audit_logs(&self) -> Result<(), Violation> {
         let at_home = self.members().map(|host| host.id).collect();
-        self.cx.logs.audit(&at_home).or_else(|evidence| Promise::Appends.broken(evidence))
+        let living: Vec<_> = self.members().flat_map(|host| &host.process).flat_map(|it| it.appenders()).collect();
+        self.cx.logs.audit(&at_home, &living).or_else(|evidence| Promise::Appends.broken(evidence))
     }
 
     pub fn repaired_appends(&self) -> usize {

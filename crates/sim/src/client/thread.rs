@@ -214,7 +214,8 @@ impl Thread {
             .then_some(())?;
         let (step, _) = session.work().reader(self.context).filter(|(step, _)| !step.finished)?;
         let is_deferred = cx.rng.percent(40);
-        let (line, append) = cx.logs.ask(pipe.as_ref()?.incarnation.host, session.caller, step.id, is_deferred);
+        let (line, append) =
+            cx.logs.ask(pipe.as_ref().map(|it| (it.incarnation, it.session))?, session.caller, step.id, is_deferred);
         let is_unrecorded = cx.rng.percent(20);
         self.awaited = match session.append((!is_unrecorded).then_some(step.id), append) {
             Some(ticket) => Some(Awaited::Append(line, ticket)),

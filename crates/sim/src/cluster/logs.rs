@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Writes};
 use upwell_protocol::appends::{Append, Appended, FileId};
-use upwell_protocol::{CallerId, Duration, Epoch, TaskId};
+use upwell_protocol::{CallerId, Duration, Epoch, SessionId, TaskId};
 
-use crate::context::HostId;
+use crate::context::{HostId, HostIncarnation};
 use crate::rng::Rng;
 
 /// As in the runtime.
@@ -20,6 +20,9 @@ const ENOSPC: i32 = 28;
 
 /// With the name and the epoch of its writer's mark, and the number that it was written under.
 type Line = (usize, (u64, Epoch, u64));
+
+/// A worker, as its node knows it.
+pub type Appender = (HostIncarnation, SessionId);
 
 #[derive(Default)]
 pub struct Logs {
@@ -46,6 +49,7 @@ struct File {
 
 struct Asked {
     host: HostId,
+    by: Appender,
     worker: CallerId,
     step: TaskId,
     outcome: Option<Appended>,
@@ -64,9 +68,9 @@ impl Logs {
     }
 
     /// Returns a new line, and what appends it.
-    pub fn ask(&mut self, host: HostId, worker: CallerId, step: TaskId, is_deferred: bool) -> (usize, Append) {
-        let line = self.asked.len();
-        self.asked.push(Asked { host, worker, step, outcome: None, was_written: false, is_excused: false });
+    pub fn ask(&mut self, by: Appender, worker: CallerId, step: TaskId, is_deferred: bool) -> (usize, Append) {
+        let (line, host) = (self.asked.len(), by.0.host);
+        self.asked.push(Asked { host, by, worker, step, outcome: None, was_written: false, is_excused: false });
         let (path, inputs, has_marker, fallback, will_sync) = Default::default();
         let (file, nonce) = (FileId::new(1, self.machines[host] as u64, 0), line as u64);
         let bytes = Bytes::copy_from_slice(&nonce.to_le_bytes());
@@ -169,7 +173,8 @@ impl Logs {
     }
 
     /// For a cluster that has come to rest. Only the nodes that are `at_home` can have made good what was lost.
-    pub fn audit(&self, at_home: &BTreeSet<HostId>) -> Result<(), String> {
+    pub fn audit(&self, at_home: &BTreeSet<HostId>, living: &[Appender]) -> Result<(), String> {
+        let in_use: BTreeSet<_> = self.asked.iter().filter(|it| living.contains(&it.by)).map(|it| it.host).collect();
         let (mut found, mut latest) = (BTreeSet::new(), BTreeMap::new());
         for file in self.files.values() {
             for (line, _) in &file.lines {
@@ -183,7 +188,7 @@ impl Logs {
             if let Some(user) = file
                 .users
                 .keys()
-                .filter(|it| !file.runs.contains(it))
+                .filter(|it| !(file.runs.contains(it) && in_use.contains(&(it.shard.home().0 as usize))))
                 .find(|it| at_home.contains(&(it.shard.home().0 as usize)))
             {
                 return Err(format!("{user:?} is never closed"));

@@ -68,6 +68,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn appenders(&self) -> impl Iterator<Item = (HostIncarnation, SessionId)> {
+        self.sessions.keys().map(|session| (self.incarnation, *session))
+    }
+
     pub fn start(
         incarnation: HostIncarnation,
         config: Config,
