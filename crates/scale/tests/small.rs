@@ -168,3 +168,10 @@ fn slow_disks_soon_hold_up_no_healthy_node_and_then_nothing_moves() {
     let later = seconds[5..].iter().map(|it| (it.healthy_nodes_held_up, it.nodes_called_slow, it.views, it.restarts));
     assert_eq!(Vec::from_iter(later), [(0, 2, 0, 0.0); 2], "{seconds:?}");
 }
+
+#[test]
+fn slow_disks_are_set_aside_though_workers_that_run_ahead_do_not_wait_for_them() {
+    let seconds = scenario::<SlowDisks>("--nodes 24 --slow 2 --undeclared").run().unwrap();
+    let later = seconds[5..].iter().map(|it| (it.healthy_nodes_held_up, it.nodes_called_slow, it.views, it.restarts));
+    assert_eq!(Vec::from_iter(later), [(0, 2, 0, 0.0); 2], "{seconds:?}");
+}
