@@ -44,7 +44,7 @@ Processes note just what the source cannot show: which of the script's functions
 **What the source hides.** A constructor may reach a method with no name in the source, as `model(x)` does `forward`. An edit of that is applied, and what the old one had given stays ([U7800](bugs/U7800-reload-keeps-what-a-called-object-gave.md)).
 
 `tests/test_mending_at_random.py` compares a mended job, which loses its script's or its learner's process, with plain Python that is started on the edited files. That is stricter than switching code in place, since any value that was derived from the old code shows.
-Of 500 edits (`UPWELL_EDITS=500`), 355 were accepted and exact, and 145 were refused with nothing changed. Of the 257 that changed only a function's body, 227 were accepted, or 88%. The other 30 are those whose old result the project keeps on purpose, in a cache, a global or a constructor. Of the 23 functions of `examples/ppo` other than constructors, 20 can be edited, and constructors call the other three.
+Of 500 edits (`UPWELL_EDITS=500`, run before the fixes of U7802 to U7810), 355 were accepted and exact, and 145 were refused with nothing changed. Of the 257 that changed only a function's body, 227 were accepted, or 88%. The other 30 are those whose old result the project keeps on purpose, in a cache, a global or a constructor. Of the 23 functions of `examples/ppo` other than constructors, 20 can be edited, and constructors call the other three.
 
 Testers then found nine faults within an hour (U7802 to U7810). Three were uses that the search had not followed, and three were false refusals. So the search is the weak part: it reads Python by its names.
 
