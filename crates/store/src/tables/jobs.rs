@@ -148,6 +148,10 @@ impl Job {
         self.ending.is_some()
     }
 
+    pub fn has_succeeded(&self) -> bool {
+        self.results.and_then(|(_, last)| self.exits.get(&last.task)).is_some_and(|(_, exit)| *exit == Exit::Status(0))
+    }
+
     /// Since its end, its actors have been asked for their room, and have kept it.
     pub fn is_in_the_way(&self) -> bool {
         let since_end = self.turn.as_ref().zip(self.ending.as_ref()).filter(|(turn, end)| turn.since_ms > end.at_ms);

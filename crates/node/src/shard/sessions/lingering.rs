@@ -19,7 +19,7 @@ use crate::shard::log::{ShardLog, retention};
 const REPEAT_GAP: Duration = Duration::from_secs(8);
 /// Most jobs' actors have gone by then.
 const BRIEF: Duration = Duration::from_secs(3);
-/// After this the names of its actors and groups are free, so that the job can be run again.
+/// After this a failed job's names are free, so that it can be run again. Another's last calls may still look them up.
 const NAMES_LAST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -69,6 +69,7 @@ impl Lingering {
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         self.0.retain(|driver, job| {
             if job.unname_at.take_if(|at| *at <= cx.now).is_some()
+                && !shard_log.tables().jobs().get(*driver).is_some_and(Job::has_succeeded)
                 && orphan_sets::has_wards(shard_log.tables(), *driver)
             {
                 shard_log.commit(cx, Record::OrphanSet(*driver, Ruling::Unname(all_shards(cx))));
