@@ -118,14 +118,15 @@ class Author(Handle):
         return False
 
     def _note_beginning(self, position: int, data: Any) -> None:
-        """A replay's own bytes may differ, so only the log can say what this file began with."""
+        """If a replay's bytes differ from the first attempt's, the file may have those of any attempt, so none tell."""
         if not self._has_written and data and not position:
             Recorder.note_change_site(site := self._token ^ 2)
+            head = bytes(data[:_BEGINNING_BYTES])
+            beginning = len(head), zlib.crc32(head)
             if past := recall(site):
-                self._beginning = past[0]
+                self._beginning = beginning if beginning == past[0] else None
             elif not Recorder.is_replaying():
-                head = bytes(data[:_BEGINNING_BYTES])
-                self._beginning = record(site, (len(head), zlib.crc32(head)))
+                self._beginning = record(site, beginning)
         elif self._beginning and position < self._beginning[0]:
             self._beginning = None
         self._has_written = True

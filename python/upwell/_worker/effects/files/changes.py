@@ -97,6 +97,8 @@ class _Done(NamedTuple):
     disk: disks.Disk
     token: int
     copied: copies.Copied | None = None
+    is_left: bool = False
+    """What it was to move or remove is still in place, though it has not raised."""
 
 
 def install() -> None:
@@ -266,6 +268,8 @@ class _Change:
         losing = self._path if self._name in (*_REMOVERS, *_MOVERS) and self._name != "rmdir" else None
         kept = nameless.keep(losing, is_logged=request.is_logged) if losing else []
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
+        if done.is_left:
+            return done.value
         if done.token:
             for folder in request.intent.missing_folders:
                 disks.note_creation(folder, site_of(done.token, folder), done.disk, is_logged=request.is_logged)
@@ -409,19 +413,32 @@ class _Change:
                 self._sync(value, request.intent, since_s)
             is_new = request.intent and request.intent.is_possible and (is_folder or self._name in _WRITERS)
             token = site_of(entropy.real_urandom(8)) if is_new and not self._is_move else 0
-            return _Done(value, disks.disk_of(self._path), token)
+            return _Done(value, disks.disk_of(self._path), token, is_left=self._is_left(request.intent))
+
+        def take_back() -> None:
+            if self._removed and disks.exists(self._removed):
+                was_paused = Recorder.set_paused(False)
+                disks.note_refusal(self._removed)
+                Recorder.set_paused(was_paused)
 
         def change_or_take_back() -> _Done:
             try:
-                return change()
+                done = change()
             except OSError:
-                if self._removed and disks.exists(self._removed):
-                    was_paused = Recorder.set_paused(False)
-                    disks.note_refusal(self._removed)
-                    Recorder.set_paused(was_paused)
+                take_back()
                 raise
+            if done.is_left:
+                take_back()
+            return done
 
         return request.carry_out(change_or_take_back, self._with_copied)  # type: ignore[no-any-return]
+
+    def _is_left(self, intent: _Intent | None) -> bool:
+        """A file that `rmtree` has passed over, or whatever was moved to where it is."""
+        if not (self._removed and intent and intent.removed and (self._is_move or self._name == "rmtree")):
+            return False
+        is_there = disks.identity_of(self._removed) == intent.removed
+        return is_there and (self._is_move or not disks.is_folder(self._removed))
 
     def _with_copied(self, done: _Done) -> _Done:
         """A source that is the work item's own, and would be lost along with the copy, is made again before that."""

@@ -26,7 +26,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._core import procfs
 from upwell._core.process import process
 from upwell._core.recording import exempted, recall, record, replayed, site_of, unrecorded
-from upwell._native import ChildChanges, Nondeterminism, Recorder
+from upwell._native import ChildChanges, Nondeterminism, Recorder, TaskContext
 from upwell._worker.effects.files import copies, handles, maps
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes import child_changes, cluster_children, wandb_runs
@@ -532,6 +532,8 @@ class _Child:
                 child.is_exposed = (
                     True  # One that has to be told to stop is a server, and native code may have used it.
                 )
+            if number:
+                TaskContext.explain_end_of(self.pid)  # Interception does not see a signal that is sent unrecorded.
             with unrecorded():
                 send_signal(self, number)
 
