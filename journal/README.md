@@ -110,6 +110,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [M7097](bugs/M7097-open-logs-kill-their-node.md): open logs kill their node.
 - [M7104](bugs/M7104-stale-line-returns-after-a-reboot.md): stale line returns after a reboot.
 - [M7307](bugs/M7307-failing-log-holds-up-other-work.md): a log that could not be written held up other work, or its own for ever.
+- [M7313](bugs/M7313-successor-writes-two-logs-out-of-order.md): successor writes two logs out of order. **Still open, in whole or in part.**
 
 ### client: the client
 
@@ -233,9 +234,11 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [R7502](bugs/R7502-cancelled-call-runs-behind-a-busy-one.md): an async actor ran calls that had been cancelled seconds before.
 - [R7503](bugs/R7503-replay-collects-sooner-than-the-first-run.md): a replay collected sooner than the first run.
 - [R7504](bugs/R7504-reader-of-a-rewritten-file-cannot-reply.md): the reader of a file that another keeps rewriting could not reply.
-- [R7505](bugs/R7505-save-uses-up-a-loops-timeout.md): a save used up the timeout of a loop's request.
+- [R7505](bugs/R7505-save-uses-up-a-loops-timeout.md): a save used up the timeout of a loop's request. **Still open, in whole or in part.**
 - [R7506](bugs/R7506-crashing-call-takes-a-racy-actor-with-it.md): a crashing call took a racy actor with it.
 - [R7507](bugs/R7507-blocked-daemon-thread-delays-every-write.md): a blocked daemon thread delayed every write.
+- [R7508](bugs/R7508-saves-put-off-a-programs-own-timeout.md): saves put off a programs own timeout.
+- [R7509](bugs/R7509-replay-sees-the-collectors-threshold-at-zero.md): replay sees the collectors threshold at zero.
 
 ### debugging: `upwell replay` and `upwell drill`
 
@@ -432,6 +435,10 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F7414](bugs/F7414-recovered-writer-overwrites-a-shorter-version.md): recovered writer overwrites a shorter version.
 - [F7416](bugs/F7416-savepoint-writes-over-a-later-version.md): a replay from a savepoint wrote over a later version.
 - [F7417](bugs/F7417-copy-keeps-the-tail-of-a-shortened-file.md): a reader's copy kept the tail of a file that had been shortened.
+- [F7420](bugs/F7420-temporary-folder-is-renamed-twice.md): a temporary folder was renamed twice.
+- [F7730](bugs/F7730-second-death-splices-a-tasks-output.md): second death splices a tasks output.
+- [F7731](bugs/F7731-change-that-removes-nothing-cuts-off-an-open-file.md): change that removes nothing cuts off an open file.
+- [F7732](bugs/F7732-replay-undoes-a-second-handles-patch.md): replay undoes a second handles patch. **Still open, in whole or in part.**
 
 ### identity: PIDs, hashes and addresses
 
@@ -560,12 +567,14 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O7603](bugs/O7603-shifted-replay-loses-a-scripts-lines.md): a replay that prints less loses a script's later lines.
 - [O7604](bugs/O7604-next-job-costs-an-ended-job-its-last-call.md): next job costs an ended job its last call.
 - [O7605](bugs/O7605-ended-job-keeps-room-from-detached-work.md): ended job keeps room from detached work. **Still open, in whole or in part.**
-- [O7606](bugs/O7606-ended-jobs-actor-keeps-its-name.md): ended jobs actor keeps its name.
+- [O7606](bugs/O7606-ended-jobs-actor-keeps-its-name.md): ended jobs actor keeps its name. **Still open, in whole or in part.**
 - [O7607](bugs/O7607-ended-job-stays-parked-for-an-unrelated-wait.md): ended job stays parked for an unrelated wait.
 - [O7608](bugs/O7608-urgent-jobs-claim-lies-in-pieces.md): an urgent job's claim lies in pieces.
 - [O7609](bugs/O7609-detached-actors-call-keeps-the-allocation.md): detached actors call keeps the allocation.
 - [O7610](bugs/O7610-background-child-garbles-a-replayed-log.md): background child garbles a replayed log.
 - [O7611](bugs/O7611-gauges-of-ended-actors-push-out-counters.md): gauges of ended actors push out counters.
+- [O7612](bugs/O7612-launcher-killed-amid-a-submit-finds-its-name-taken.md): launcher killed amid a submit finds its name taken.
+- [O7613](bugs/O7613-ended-jobs-last-calls-miss-its-named-actor.md): ended jobs last calls miss its named actor. **Still open, in whole or in part.**
 
 ### libraries: Ray's libraries, and others
 
@@ -755,6 +764,9 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [U7805](bugs/U7805-reload-repeats-a-helpers-effect.md): reload repeats a helpers effect.
 - [U7806](bugs/U7806-reload-leaves-out-a-helpers-global.md): reload leaves out a helpers global.
 - [U7807](bugs/U7807-reload-refuses-a-learners-update.md): reload refuses a learners update.
+- [U7808](bugs/U7808-reload-begins-the-overridden-method-again.md): reload begins the overridden method again.
+- [U7809](bugs/U7809-unused-launcher-blocks-every-mend.md): unused launcher blocks every mend.
+- [U7810](bugs/U7810-reload-refuses-a-task-made-with-options.md): reload refuses a task made with options.
 
 ### network: sockets and requests
 
@@ -921,6 +933,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [R7714](bugs/R7714-server-child-forgets-its-client-commands.md): server child forgets its client commands.
 - [R7715](bugs/R7715-skipped-command-never-feeds-its-pipe.md): skipped command never feeds its pipe.
 - [R7721](bugs/R7721-asking-whether-a-send-has-ended-hangs.md): asking whether a send has ended hangs.
+- [S7729](bugs/S7729-terminated-child-costs-its-task-a-second.md): terminated child costs its task a second.
 
 ### randomness: random numbers
 
@@ -967,9 +980,10 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [B6100](bugs/B6100-warm-replay-gives-no-warning.md): a replay in a warm worker differed with no warning.
 - [Early](bugs/early.md#found-by-the-audits-of-ordinary-programs-and-by-make-chaos-beside-them): found by the audits of ordinary programs, and by `make chaos` beside them.
 - [Early](bugs/early.md#the-engines-own-reading-was-laid-at-an-actors-door): the engine's own reading was laid at an actor's door.
-- [M7103](bugs/M7103-task-with-a-local-index-fails-after-a-death.md): task with a local index fails after a death. **Still open, in whole or in part.**
+- [M7103](bugs/M7103-task-with-a-local-index-fails-after-a-death.md): task with a local index fails after a death.
 - [M7306](bugs/M7306-append-raises-index-error.md): an append raised the engine's own `IndexError`.
 - [F7418](bugs/F7418-reader-misses-new-weights-without-births.md): with no births, a recovered reader missed a change in place.
+- [M7314](bugs/M7314-task-that-has-read-a-local-index-fails.md): a task that has read a local index fails after a death. **Still open, in whole or in part.**
 
 ### run: workers that are used again
 
@@ -1093,6 +1107,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F7717](bugs/F7717-replay-repeats-what-an-sql-function-did.md): replay repeats what an sql function did.
 - [F7726](bugs/F7726-sql-function-keeps-all-its-arguments.md): sql function keeps all its arguments.
 - [F7727](bugs/F7727-replayed-sql-function-reads-other-inputs.md): replayed sql function reads other inputs.
+- [F7728](bugs/F7728-nested-query-parts-an-sql-functions-calls.md): nested query parts an sql functions calls.
 
 ### steps: retries, cancellation and generators
 

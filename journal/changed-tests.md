@@ -401,3 +401,21 @@ The program now takes that answer too. It still demands that the learner take no
 
 `test_full_disk.py` stopped topping its disk up once all nodes said that it was full, and then read `upwell status`. Once that named no full disk. By reading, values that had just been dropped were deleted in between.
 It now goes on topping up until both say so.
+
+## From `60fb70e5` to `5e5f5be2`
+
+A tester read each changed test, and found seven that were less strict. None was newly skipped or removed.
+
+| Test | How it was looser | Since |
+|---|---|---|
+| `benchmarks/training` | A lost excerpt did not spoil the verdict | Put right |
+| The simulator's audit of open logs | It excused every file in a run | Put right |
+| `fuzz/tests/formats.rs` | The width of `depth` was not pinned | Put right |
+| `test_mending.py`'s refusals | Any obstacle would do, not exactly one | Put right |
+| `released/inputs.py` | It steers round R540 from 0.3.0 on | R540 has a program for that case |
+| `finished_job_keeps_its_cores.py`, `test_projects.py` | Nothing showed that blocked actors end by themselves under the new default | Not checked again |
+
+Three tests that had been loosened for 0.3.0 are as they were before. Nothing in the engine was changed for `test_workers_ahead.py` and `test_childrens_calls.py`.
+
+These came later. The programs of O7604, O7609 and O7611 differ from the tester's in their counts and limits.
+`test_mending_at_random.py` first demanded that nine in ten edits of a body be accepted, and got 227 of 257. The other 30 are functions whose old result the generator keeps, which must be refused. It now demands that every other one be accepted.

@@ -27,12 +27,30 @@ The testers are models that had not written the code. A row counts programs, and
 | `12cf5092` | Clients: files, locks and SQLite | 8 | 5 | 0 | 3 | 0 | 8 | At least 1 |
 | `9926c653` | Fixes to files, maps and snapshots | 4 | 2 | 0 | 1 | 1 | 4 | 2 |
 | `9926c653` | Fixes to plain use | 2 | 2 | 0 | 0 | 0 | 2 | 2 |
+| `92e69a1c` | The core | 8 | 6 | 0 | 1 | 1 | Not counted | |
+| `92e69a1c` | Clients | 18 | 16 | 1 | 0 | 1 | Not counted | |
+| `92e69a1c` | The operator's tools | 7 | 3 | 0 | 2 | 2 | Not counted | |
+| `f572fe7f` | Fixes to the core and its limits | 8 | 2 | 0 | 4 | 2 | Not counted | 4 |
+| `525c713e` | Fixes to files and threads | 15 | 12 | 1 | 0 | 2 | Not counted | 10 |
+| `4a6d6a4e` | Fixes to jobs, packages and pickles | 15 | 6 | 2 | 3 | 4 | Not counted | 9 |
+| `4a6d6a4e` | Fixes to mending and the core | 11 | 6 | 1 | 1 | 3 | Not counted | 4 |
+| `5e5f5be2` | The fixes of those finds | 8 | 5 | 2 | 0 | 1 | Not counted | 6 |
 
 From the rows that end at `dc04cc2b` on, the kinds were counted from the testers' summaries. A bug that was brought by a fix and mended the same day counts too.
 
 Whole runs of the tests found five more that fixes had brought: a hang beside memory maps ([F1300](bugs/F1300-extension-lost-the-gil.md)), lost appends ([F1614](bugs/F1614-threads-lose-appends.md)), the return of F250 and of C2, and [tasks that failed after falling back from a chain](one-door.md).
 
-**No tester has run anything aimed at** the fixes that came after `9926c653`, among them F5, R2600, R2601, F2655, F2706 to F2709 and F2850. Those for K2550, F2402, N861, O2302, F123, U2651 and M2801 to M2803 have only been read, and `upwell retry` was not tried.
+**No tester has run anything aimed at** the fixes that came after `5e5f5be2`, among them F7413 to F7420, O7609 to O7613 and U7801 to U7810, nor at `6937bfb4`, `4ada0354`, `bac1921b`, `25a52efd` and `d1d1b200`.
+In 0.3.0 the same held for those after `9926c653`, among them F5, R2600, R2601, F2655, F2706 to F2709 and F2850. Those for K2550, F2402, N861, O2302, F123, U2651 and M2801 to M2803 have only been read, and `upwell retry` was not tried.
+
+## The promise check before 0.4.0
+
+| Commit | Seed | Run | Result |
+|---|---|---|---|
+| `92e69a1c` | 11401 | On disk | B1 and E41 broken by one job, probably by S7002 |
+| `92e69a1c` | 11402, 11403 | Running ahead; in memory | Held |
+| Before `fdd7399e` | 7601 | Jobs, for 120 s, by their fixer | Held |
+| `fdd7399e` | 7602, 7603 | Jobs, by their fixer | B2 and E41 broken: jobs were still queued, parked or paused at the end. The queue was moving on four busy cores, so slowness is likely, but not proved |
 
 ## The promise check at `cd0167db`
 
@@ -101,6 +119,12 @@ Upgrades held through 18 kills. `upwell retry` is still untested, since no shard
 
 ## Leads
 
+- After a recovery, the collector seemed to stay paused for the rest of a call with threads or coroutines. Cycles grew to 400 MB, against 10 in 0.3.0.
+- A task's daemon thread whose target is native made its first write wait 2 to 3 s.
+- A recovered task raises `EBADF` if a removed file is its command's standard output.
+- `--reload` judges a helper's method calls by their names, so a user's `mean` or `copy` that has an effect may be repeated. A job whose paused step was killed stays listed as paused. Only `get` reads again a value of a class that an edit has added.
+- Each failed once under load, and was not traced: O290's program, `test_a_task_adds_to_a_map_once`, and the `daemon` and `Loader` cases of `test_trees.py`.
+- Two finds about logs across an upgrade were fixed without their programs being added.
 - A loan of the GIL may stall for 20 s if a held thread has a lock that the cut needs.
 - A deterministic result that depends on `get_node_id()` is left to lineage. That is a false declaration, which gives an error. To copy such results would end lineage for the main job, whose tasks ask only for their trace.
 - `effects/machine.py` forgives another machine's cores only during a replay.
