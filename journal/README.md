@@ -439,6 +439,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F7730](bugs/F7730-second-death-splices-a-tasks-output.md): second death splices a tasks output.
 - [F7731](bugs/F7731-change-that-removes-nothing-cuts-off-an-open-file.md): change that removes nothing cuts off an open file.
 - [F7732](bugs/F7732-replay-undoes-a-second-handles-patch.md): replay undoes a second handles patch. **Still open, in whole or in part.**
+- [F7733](bugs/F7733-second-attempt-alone-differs.md): a file is spliced if only its second attempt differs. **Still open, in whole or in part.**
 
 ### identity: PIDs, hashes and addresses
 

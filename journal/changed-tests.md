@@ -419,3 +419,6 @@ Three tests that had been loosened for 0.3.0 are as they were before. Nothing in
 
 These came later. The programs of O7604, O7609 and O7611 differ from the tester's in their counts and limits.
 `test_mending_at_random.py` first demanded that nine in ten edits of a body be accepted, and got 227 of 257. The other 30 are functions whose old result the generator keeps, which must be refused. It now demands that every other one be accepted.
+A review found that justified.
+
+`test_unknown_outcomes.py` counted a statement's runs by an unrecorded write in its SQL function. Since F7703 a replay calls that function, so the write is made again, as any other under `unrecorded` is; in 0.3.0 it was not. The test now counts only live calls, and demands that the table has one row. Nobody else has checked that change.

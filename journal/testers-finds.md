@@ -51,6 +51,21 @@ In 0.3.0 the same held for those after `9926c653`, among them F5, R2600, R2601, 
 | `92e69a1c` | 11402, 11403 | Running ahead; in memory | Held |
 | Before `fdd7399e` | 7601 | Jobs, for 120 s, by their fixer | Held |
 | `fdd7399e` | 7602, 7603 | Jobs, by their fixer | B2 and E41 broken: jobs were still queued, parked or paused at the end. The queue was moving on four busy cores, so slowness is likely, but not proved |
+| `5e5f5be2` | 92249 | The observer, running ahead | One line was overtaken (M7313), as in 0.3.0 |
+| `5e5f5be2` | 92250 | Stopped after four whole rounds, with 60 faults | B2, B3 and E41 broken by a refused `--reload`, since fixed. So no mend was checked. Four faults never struck |
+
+## The last wide run before 0.4.0
+
+At `ae9fa40f` and just after, at a load of 50 to 85. `make test-long` was not run.
+
+| What failed | Then |
+|---|---|
+| `test_random_files.py`, seed 222 (F7734) | It fails each time: two folders that should be gone are there after a node's death and a worker's |
+| The same, seed 804 (F7734) | A file was empty after a node's death and a blackout. It was right when run alone |
+| S7209's program | Nothing answered after the stop. That is S7215's outcome; load may have spread the signals |
+| `test_random_threads.py`, `script11` | The script diverged, with an error, after two snapshots could not be taken. Not traced |
+| One each in `test_appends.py`, `test_obstacles.py` and `test_crashes.py` | The first and last passed when run alone. The last is slow for its many replays |
+| `test_unknown_outcomes.py`, `by_sqlite` | [Its count was changed](changed-tests.md#from-60fb70e5-to-5e5f5be2) |
 
 ## The promise check at `cd0167db`
 

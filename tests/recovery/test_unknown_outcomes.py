@@ -23,6 +23,7 @@ import requests
 
 import upwell
 from support import until
+from upwell._native import Recorder
 from upwell.exceptions import OutcomeUnknownError
 
 
@@ -59,6 +60,8 @@ def by_connecting_first(url, _folder):
 
 def by_sqlite(_url, folder):
     def move():
+        if Recorder.is_replaying():  # A replay calls it too, though the statement is not run.
+            return
         with upwell.unrecorded(), open(folder / "moves", "a", buffering=1) as moves:
             print("move", file=moves)
             until((folder / "go").exists)
@@ -67,6 +70,8 @@ def by_sqlite(_url, folder):
         database.create_function("move", 0, move)
         database.execute("create table if not exists orders (sign)")
         database.execute("insert into orders values (move())")
+    with upwell.unrecorded(), contextlib.closing(sqlite3.connect(folder / "orders")) as database:
+        assert database.execute("select count(*) from orders").fetchone() == (1,)
 
 
 def by_socket(url, _folder):
