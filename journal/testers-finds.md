@@ -63,6 +63,7 @@ At `ae9fa40f` and just after, at a load of 50 to 85. `make test-long` was not ru
 | `test_random_files.py`, seed 222 (F7734) | It fails each time: two folders that should be gone are there after a node's death and a worker's |
 | The same, seed 804 (F7734) | A file was empty after a node's death and a blackout. It was right when run alone |
 | S7209's program | Nothing answered after the stop. That is S7215's outcome; load may have spread the signals |
+| M7306's program | A task that fetches timings raised, since a reboot took the file that it had open. That looks like M7314 |
 | `test_random_threads.py`, `script11` | The script diverged, with an error, after two snapshots could not be taken. Not traced |
 | One each in `test_appends.py`, `test_obstacles.py` and `test_crashes.py` | The first and last passed when run alone. The last is slow for its many replays |
 | `test_unknown_outcomes.py`, `by_sqlite` | [Its count was changed](changed-tests.md#from-60fb70e5-to-5e5f5be2) |
